@@ -26,7 +26,7 @@ paths:
         - {name: if_quiet_since, in: query, schema: {type: string}, description: "An entry's cursor or index. The command applies only if no later entry named its subject, or without one its targets."}
         - {name: if_quiet_hash, in: query, schema: {type: string}, description: "With an index, the `hash` of that entry. Refuse the command unless this console has that very entry."}
         - {name: handoff, in: query, schema: {type: boolean, default: true}, description: "Refuse a `take` or `release` about a subject, if it would change nothing."}
-        - {name: require_proof, in: query, schema: {type: boolean}, description: "Sign it even if that takes a second frame. Refused in a mesh with no authority key."}
+        - {name: require_proof, in: query, schema: {type: boolean}, description: "Sign it even if that takes a second frame."}
         - $ref: "#/components/parameters/wait"
         - $ref: "#/components/parameters/timeout_s"
       requestBody:
@@ -136,7 +136,7 @@ paths:
   /v1/roster:
     get:
       operationId: listRoster
-      summary: The units that this node's bundle names
+      summary: The units of the present roster that this node knows. A console knows them all
       responses:
         "200":
           description: A unit on each line
@@ -326,7 +326,7 @@ components:
         index: {type: integer, format: int64, nullable: true, description: "Null until this console's log has it, which may be a moment after it is accepted."}
         cursor: {type: string, nullable: true, description: That of its entry.}
         stamp: {type: integer, format: int64, nullable: true}
-        verdict: {type: string, nullable: true, enum: [applies, overridden, unknown, forged, null], description: "Null until `index` is known, and without a condition. Forged if this console was revoked first."}
+        verdict: {type: string, nullable: true, enum: [applies, overridden, unknown, forged, null], description: "Null until `index` is known, and if it has no condition and nothing is known against it. Forged if this console was revoked first."}
         repeat: {type: boolean, nullable: true, description: "Another try is the one in the log, and this tells of that one. Null until the console has the log before its entry."}
         cancelled_by: {type: integer, format: int64, nullable: true, description: "The ticket of the urgent command that overtook it."}
         overtook: {type: array, items: {type: integer, format: int64}, description: "The first 64 tickets that it overtook. An earlier try of one may have gone out, so ask for its state."}
