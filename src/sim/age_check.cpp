@@ -18,8 +18,11 @@ void AgeCheck::submitted(NodeId console, const Submission& submission, TrueTime 
 void AgeCheck::check(const Entry& entry, const Freshness& freshness, TrueTime birth, TrueTime now) const {
     const auto demand = [&](bool holds, std::string_view claim, Duration said, Duration truth) {
         if (!holds) {
-            invariant_broken(fmt::format("entry {} is said to be {} {:.3f} s old, and is {:.3f} s old",
-                                         entry.index, claim, to_seconds(said), to_seconds(truth)));
+            invariant_broken(
+                fmt::format("entry {} is said to be {} {:.3f} s old, and is {:.3f} s old (command {:016x}, "
+                            "stamp {}, wait {} s)",
+                            entry.index, claim, to_seconds(said), to_seconds(truth), digest_of(entry.payload),
+                            entry.stamp, entry.waited_s));
         }
     };
     const Duration age = pace_.real(now - birth);

@@ -150,8 +150,15 @@ void RosterCheck::check_senders() const {
         }
         require(awaited == meaning.targets,
                 "a console awaits the receipts of an entry's targets, and no others");
-        require(!told.verdict || told.verdict == Verdict::forged || told.verdict == meaning.entry.verdict,
-                "a sender is told the verdict that the nodes give");
+        // A try that an urgent command has cancelled repeats no entry, and its sender hears `overridden`.
+        const bool is_cancelled = meaning.entry.verdict == Verdict::repeat && !meaning.entry.repeat_of;
+        const Verdict due = is_cancelled ? Verdict::overridden : meaning.entry.verdict;
+        if (told.verdict && told.verdict != Verdict::forged && told.verdict != due) {
+            invariant_broken(fmt::format("entry {} (command {:016x}) reads {}, and console {} says {}", index,
+                                         command.digest, name_of(meaning.entry.verdict, verdict_names),
+                                         fmt::underlying(command.console),
+                                         name_of(*told.verdict, verdict_names)));
+        }
         require(told.verdict || told.is_conditional || meaning.entry.verdict != Verdict::overridden,
                 "a sender is told that the roster has overridden its command");
         if (!command.is_urgent) {
