@@ -133,7 +133,7 @@ void ConsoleRole::stamp_one(Instant now, Stamp mesh_time) {
         source_->stamper.stamp_control(now, announcing_pulse(take_announcement()));
     }
     if (source_->stamper.has_room() && has_command(mesh_time)) {
-        source_->stamper.stamp_command(now);
+        source_->stamper.stamp_command(now, mesh_time);
     }
 }
 

@@ -48,7 +48,6 @@ void Stamper::step(Timers& timers, Stamp mesh_time, std::vector<Message>& releas
         queue_knows_ = true;
         queue_.on_admitted(now, timeline.committed_state().last_command(common_.self.node));
     }
-    mesh_time_ = mesh_time;
     clock_ = std::max({clock_, mesh_time, timeline.newest_clock()});
     for (; can_release(); unsaved_.pop_front()) {
         const Message& message = released.emplace_back(std::move(unsaved_.front().message));
@@ -117,13 +116,13 @@ Stamp Stamper::choose_stamp(Instant now) const {
     return std::max({next_stamp(), clock_ + disk_.lead(now), last_stamp_ + 1});
 }
 
-void Stamper::stamp_command(Instant now) {
+void Stamper::stamp_command(Instant now, Stamp mesh_time) {
     const Stamp next = choose_stamp(now);
     if (std::optional<Draft> draft =
             queue_.stamp_next(now, {source_.member.boot, source_.admitted, next},
                               {window_ - unaccepted_fragments_, common_.timeline.backlog(),
                                (next - common_.timeline.last_ordered()) * stamp_tick,
-                               next == next_stamp() ? Duration{} : (next - mesh_time_) * stamp_tick})) {
+                               next == next_stamp() ? Duration{} : (next - mesh_time) * stamp_tick})) {
         stamp(next, std::move(*draft));
     }
 }

@@ -37,7 +37,7 @@ public:
     // still expire or be overtaken.
     [[nodiscard]] bool is_order_stalled() const;
     [[nodiscard]] bool is_far_ahead_of(Stamp mesh_time) const;
-    void stamp_command(Instant now);
+    void stamp_command(Instant now, Stamp mesh_time);
     // Its later stamps are by that clock. It takes the next stamp, so call it before step() follows the
     // clock.
     void announce(const ClockAnnouncement& announcement);
@@ -69,7 +69,6 @@ private:
     Source source_;
     std::size_t window_;  // it stamps no more with this many fragments unaccepted
     bool queue_knows_ = false;
-    Stamp mesh_time_ = 0;
     Stamp clock_ = 0;
     Stamp last_stamp_ = 0;
     Stamp stepped_clock_ = 0;
