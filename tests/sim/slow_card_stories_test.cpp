@@ -82,5 +82,25 @@ TEST(SlowCardStory, AnOldStallAtOneConsoleDelaysNoOtherThatStarts) {
     EXPECT_LE(added / seeds, 1);
 }
 
+// Its stamps lead for the card, while a new view has put its clock ahead of mesh time. The simulator checks
+// each least age.
+TEST(SlowCardStory, WhatIsStampedEarlyInAViewIsNotCalledOlderThanItIs) {
+    for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+        Scenario scenario = field(grid_of(4), 4);
+        scenario.seed = seed;
+        add_load(scenario, nodes(1, 4), 3, 0s, 30s);
+        add_fault(scenario, FaultKind::crash, nodes(1, 2), 4s, 11s);
+        scenario.faults.push_back({.at = 10s,
+                                   .until = 12s + static_cast<int>(seed) * 1s,
+                                   .kind = FaultKind::slow_disk,
+                                   .nodes = nodes(1, 4),
+                                   .sync_time = 4s});
+        Mesh mesh{scenario};
+        warm_up(mesh);
+        EXPECT_NO_THROW(mesh.run_for(70s)) << "seed " << seed;
+        EXPECT_GT(mesh.delivered_count(node(4)), 10U);
+    }
+}
+
 }  // namespace
 }  // namespace emberline
