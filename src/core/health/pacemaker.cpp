@@ -33,7 +33,7 @@ void Pacemaker::look(Instant now, Stamp mesh_time, std::optional<Instant> eviden
     order_.await_pulse(requests_.asked());
     vote_news_.follow(now, votes());
     const bool may_pulse = order_.roles().source && order_.backlog() == 0;
-    if (!may_pulse || !(is_stale || requests_.asked() > order_.watermarks().commit_point.through)) {
+    if (!may_pulse || (!is_stale && requests_.asked() <= order_.watermarks().commit_point.through)) {
         wanted_since_.reset();
     } else if (!wanted_since_) {
         wanted_since_ = now;

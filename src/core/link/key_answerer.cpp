@@ -49,7 +49,8 @@ KeyAnswerer::News KeyAnswerer::hear_unopened(Instant now, ByteView frame) {
     if (!label) {
         if (const std::optional<KeyAnswer> answer = read_key_answer(frame)) {
             return hear_answer(now, *answer);
-        } else if (const std::optional<HistoryCall> call = read_history_call(config_.mesh, frame)) {
+        }
+        if (const std::optional<HistoryCall> call = read_history_call(config_.mesh, frame)) {
             hear_call(now, *call);
         }
         return News::none;

@@ -1,5 +1,7 @@
 #include "core/link/key_ring.h"
 
+#include <algorithm>
+
 #include "core/base/require.h"
 
 namespace emberline {
