@@ -33,8 +33,9 @@ def test_a_stolen_relay_cannot_give_the_receipt_of_a_gate_that_is_off(mesh: Live
     stolen.start()
     close = console.send(b"close", targets=gate.id)
     assert stolen.log(1)[0]["targets"] == [gate.id]
-    answer = console.call("GET", f"/v1/commands/{close['ticket']}", wait="delivered", timeout_s=60)
-    assert (answer.status, answer.json["receipts"][0]["state"]) == (504, "unknown")
+    for _ in range(3):  # one request of 180 s would race with the client's patience
+        answer = console.call("GET", f"/v1/commands/{close['ticket']}", wait="delivered", timeout_s=60)
+        assert (answer.status, answer.json["receipts"][0]["state"]) == (504, "unknown")
 
 
 def test_a_replaced_unit_does_not_confirm_for_its_replacement(mesh: LiveMesh, cli) -> None:

@@ -111,13 +111,19 @@ def test_an_upgrade_under_load_loses_and_doubles_nothing(emberline: Path, cli: C
         if not had_proofs:
             assert "--add-authority" in cli("provision", "nodes.csv", code=2).stderr
             cli("provision", "nodes.csv", "--add-authority")
-        listed = cli("provision", "nodes.csv", "--json")["to_install_again"]
-        for node in mesh.nodes:
-            if node.id in listed or not had_proofs:
+            for node in mesh.nodes:
                 cli("install", f"bundles/{node.id}", "--to", node.bundle)
         mesh.start_medium()
         mesh.start()
         with load(mesh, record) as go_on:
+            go_on()
+            listed = cli("provision", "nodes.csv", "--json")["to_install_again"]
+            for node in mesh.nodes:
+                if node.id in listed or not had_proofs:
+                    node.stop()
+                    cli("install", f"bundles/{node.id}", "--to", node.bundle)
+                    node.start()
+                    eventually(lambda: node.status()["caught_up"])
             proven_from = 1 if had_proofs else base.send(b"all have their keys")["index"]
             go_on()
             cli("revoke", stolen.id, "--data", base.data, "--timeout", PATIENCE_S)

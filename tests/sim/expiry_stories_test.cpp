@@ -19,7 +19,7 @@ TEST(ExpiryStory, ALateCommandShowsItsAgeAndIsExpiredOnlyIfItsSenderNamedATime) 
             const Freshness freshness = gate.freshness(now, entry);
             EXPECT_GE(freshness.age, 10min);
             EXPECT_TRUE(freshness.catch_up);
-            EXPECT_EQ(freshness.expiry != Expiry::live, index == 1);
+            EXPECT_EQ(freshness.expiry, index == 1 ? Expiry::expired : Expiry::live);
         }
     });
 }

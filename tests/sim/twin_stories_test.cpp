@@ -1,6 +1,7 @@
 // One bundle runs on two units, as when a replaced unit was left on.
 #include "sim/simulated_register.h"
 #include "sim/stories.h"
+#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -91,9 +92,9 @@ TEST(TwinStory, TwinsThatNeverRunAtOnceAreDisputedAlsoAtAConsoleThatWasEmptied) 
     EXPECT_EQ(receipt_of(mesh, close), ReceiptState::disputed);
 }
 
-TEST(TwinStory, TwinsThatStandFarApartCannotConfirmACommand) {
+void expect_distant_twins_to_confirm_nothing(bool is_copied_card) {
     const NodeId gate = furthest_relay(false);
-    Mesh mesh{twin_field(), {.spares = {{gate, place_of(node(2))}}}};
+    Mesh mesh{twin_field(), {.spares = {{gate, place_of(node(2)), is_copied_card}}}};
     mesh.run_for(3min);
     mesh.boot_twin(twin, false);
     mesh.run_for(60s);
@@ -117,6 +118,14 @@ TEST(TwinStory, TwinsThatStandFarApartCannotConfirmACommand) {
     mesh.crash(node(1));
     mesh.boot(node(1));
     EXPECT_EQ(receipt_of(mesh, first), ReceiptState::disputed);
+}
+
+TEST(TwinStory, TwinsThatStandFarApartCannotConfirmACommand) {
+    expect_distant_twins_to_confirm_nothing(false);
+}
+
+TEST(TwinStory, NorCanCopiesOfOneCard) {
+    expect_distant_twins_to_confirm_nothing(true);
 }
 
 TEST(TwinStory, AUnitThatRestartsOrIsReplacedBetweenItsReceiptsIsNoTwin) {
@@ -196,7 +205,8 @@ TEST(TwinStory, DistantTwinsThatStartWithTheFieldNeverConfirmACommand) {
     EXPECT_EQ(receipt_of(mesh, close), ReceiptState::disputed);
 }
 
-TEST(TwinStory, CopiesOfOneCardThatStartWithTheFieldShowWhenBothAnswer) {
+// They have one nonce, so they show only once both have answered.
+TEST(TwinStory, OpenBugNorDoCopiesOfOneUsedCard) {
     const NodeId gate = furthest_relay(false);
     Mesh mesh{twin_field(), {.spares = {{gate, place_of(node(2)), true}}}};
     mesh.run_for(20s);
@@ -205,7 +215,10 @@ TEST(TwinStory, CopiesOfOneCardThatStartWithTheFieldShowWhenBothAnswer) {
     const Mesh::Label close = mesh.submit(node(1), Submission{.payload = {'c'}, .targets = {gate}});
     ASSERT_TRUE(mesh.run_until([&] { return mesh.status(twin).delivered == 1; }, 10s));
     report(mesh, twin, 1, Outcome::done);
-    mesh.run_for(20s);
+    const TrueTime reported = mesh.now();
+    const bool was_done = mesh.run_until([&] { return receipt_of(mesh, close) == ReceiptState::done; }, 20s);
+    expect_open_bug([&] { EXPECT_FALSE(was_done); });
+    mesh.run_for(reported + 20s - mesh.now());
     EXPECT_THAT(mesh.status(node(1)).twins, ElementsAre(gate));
     EXPECT_EQ(receipt_of(mesh, close), ReceiptState::disputed);
 }

@@ -172,6 +172,24 @@ TEST_F(ZoneStory, TheLongestCommandWithAllItsMarksIsDeliveredAndRefilled) {
     mesh.call(gate, [](Node& reader, Instant) { EXPECT_EQ(reader.entry(1)->overtaken.size(), 64U); });
 }
 
+TEST_F(ZoneStory, SoIsOneWhoseMarksNeedAList) {
+    mesh.call(console, [](Node& sender, Instant now) { sender.sign_off(now); });
+    mesh.run_for(20s);
+    mesh.call(console, [](Node& sender, Instant now) { sender.sign_on(now); });
+    for (std::uint8_t count = 0; count < 100; ++count) {
+        mesh.submit(console, {.payload = {count}, .retry_key = std::to_string(count), .targets = {gate}});
+    }
+    const Bytes close(command_bytes_max, 'c');
+    mesh.submit(console, {.payload = close, .urgent = true, .targets = {gate}});
+    mesh.run_for(30s);
+    mesh.crash(gate);
+    mesh.act(ActionKind::wipe_disk, gate);
+    mesh.boot(gate);
+    mesh.run_for(60s);
+    ASSERT_THAT(binding(gate), ElementsAre(2));
+    EXPECT_EQ(entry_at(gate, 2).value().payload, close);
+}
+
 // The console is out of reach while the roster changes, and takes commands all the same.
 class StaleConsoleStory : public ZoneStory {
 protected:
