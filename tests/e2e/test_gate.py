@@ -259,6 +259,19 @@ def test_after_a_power_cut_an_expiry_is_unknown_so_it_closes_and_does_not_open(g
     assert (receipt_of(gate, answer), gate.moves()) == (receipt, moves)
 
 
+def test_a_close_that_it_missed_outlasts_a_power_cut_to_the_whole_field(gate):
+    gate.start("--open-within", 3600)
+    assert gate.order(b"open", wait="confirmed").status == 200
+    gate.node.kill()
+    closing = gate.order(b"close", expiry_s=3600)
+    gate.kill()
+    for node in gate.mesh.nodes:
+        node.kill()
+    gate.mesh.start()
+    gate.start()
+    assert (receipt_of(gate, closing), gate.moves()) == ("done", ["open", "close"])
+
+
 def test_a_swapped_gate_closes_and_the_old_unit_is_commanded_no_more(make_mesh, cli, repository):
     field = Field(make_mesh(consoles=3, relays=6), cli)
     field.found()

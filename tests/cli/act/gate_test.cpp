@@ -121,6 +121,7 @@ TEST(Gate, NorAtAGateThatKnowsNoAges) {
     EXPECT_FALSE(closes(plain, {{"stamp", 90}, {"waited_s", 80}}));
     EXPECT_FALSE(closes(plain, {{"stamp", 1}}));
     EXPECT_FALSE(closes({{"waited_s", 70}}, {{"stamp", 12}, {"waited_s", 80}}));
+    EXPECT_FALSE(closes({{"lead", 30}}, {{"stamp", 1}, {"waited_s", 20}}));
     EXPECT_FALSE(closes({{"lead", 90}}, {{"stamp", 1}, {"waited_s", 80}}));
     EXPECT_FALSE(closes({{"waited_s", 255}}, {{"stamp", 1}, {"waited_s", 255}, {"long_wait_s", 300}}));
 }
