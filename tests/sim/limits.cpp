@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <utility>
 
 #include "core/base/require.h"
 #include "scenario/settings.h"
@@ -44,8 +45,9 @@ Limit read_limit(const Settings& row) {
     Limit limit{static_cast<Limit::Kind>(kind - kind_names.begin()), number_of(row, *kind),
                 row.text("promise").has_value()};
     if (row.has("miss")) {
-        const Settings miss = row.table("miss", {"median", "worst"});
+        const Settings miss = row.table("miss", {"median", "worst", "kept_seeds"});
         limit.miss = Spread{number_of(miss, "median"), number_of(miss, "worst")};
+        limit.kept_seeds = static_cast<std::size_t>(miss.integer("kept_seeds", 1, seed_max).value_or(0));
         if (limit.is_kept_by(limit.miss->worst)) {
             row.fail("miss", "keeps the limit");
         }
@@ -97,7 +99,8 @@ std::optional<std::string> Limit::objection_to(const std::vector<double>& figure
         return median_missed ? std::optional{"the miss is gone: remove it, and its known issue"}
                              : std::nullopt;
     }
-    if (!miss) {
+    const auto first_miss = std::ranges::find_if(figures, [&](double one) { return !is_kept_by(one); });
+    if (!miss || std::cmp_less(first_miss - figures.begin(), kept_seeds)) {
         return "a seed misses the limit";
     }
     if (!median_missed && !is_kept_by(now.median)) {

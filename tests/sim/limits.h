@@ -21,6 +21,7 @@ struct Limit {
     double value = 0;
     bool is_promise = false;
     std::optional<Spread> miss;
+    std::size_t kept_seeds = 0;  // the first so many keep the limit in spite of the miss
 
     [[nodiscard]] bool is_kept_by(double figure) const;
     [[nodiscard]] double worse_of(double one, double other) const;

@@ -25,6 +25,12 @@ TEST(Limits, AMissOfSomeSeedsLeavesTheLimitToTheMedianAndBoundsTheWorst) {
     EXPECT_TRUE(limit.objection_to({4, 5, 5.1, 6}));
 }
 
+TEST(Limits, AMissExcusesNoneOfItsKeptSeeds) {
+    const Limit limit{.value = 5, .miss = Spread{4, 6}, .kept_seeds = 1};
+    EXPECT_FALSE(limit.objection_to({4, 6, 4}));
+    EXPECT_TRUE(limit.objection_to({6, 4, 4}));
+}
+
 TEST(Limits, AMissOfTheMedianMayNotGrowAndMustGoOnceItIsCured) {
     const Limit limit{.kind = Kind::at_least, .value = 40, .miss = Spread{20, 20}};
     EXPECT_FALSE(limit.objection_to({16, 18, 50}));

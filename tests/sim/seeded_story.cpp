@@ -73,7 +73,7 @@ void play_on_seeds(const std::string& name, const std::function<void()>& story) 
         const std::vector<double>& figures = stated[row];
         ASSERT_EQ(figures.size(), plays.size()) << "not every seed has stated " << row;
         std::cout << "figure " << name << ' ' << row << ": " << limit.describe(figures) << '\n';
-        const bool can_judge = only == nullptr || !limit.miss;
+        const bool can_judge = only == nullptr || !limit.miss || limits.first_seed <= limit.kept_seeds;
         if (const auto objection = limit.objection_to(figures); objection && can_judge) {
             ADD_FAILURE() << row << ": " << *objection;
         }
