@@ -1,0 +1,87 @@
+# A second reading of the replaced tests
+
+**Problem.** Ending the known wrong answers of 2.0.0 deleted whole mechanisms, and their tests with them. A replaced test must be as strict, and its author is a poor judge of that.
+
+**Method.** Every test name of `5216e1dd` was looked for in `657159a4`: 226 of 1,949 were gone. Every changed or deleted test was then read beside its old form, as were the simulator's checkers and the later move of the [limits](limits-over-seeds.md). `tests/audit` and `tests/soak` were left out. The list of names found little. The easings were in tests that kept their names, and one was in a fixture's default.
+
+## The 31 expected failures that had a cure
+
+*As strict* means the same scene and at least the old demand. *Restated* means that the cure gives another answer than the test asked for.
+
+| old test | what stands now | verdict |
+| --- | --- | --- |
+| `CommandStory.OpenBugARetryAtAnotherConsole…` | the same, passing | restated: the key must be a UUID |
+| `Retry.OpenBugAnExpiredCommandStaysSo…` | `ATicketAnswersForItsOwnTry…` | restated: the ticket stays `expired`, but **the retry on another disk is still sent** |
+| `Retry.OpenBugTheKeyOfALongFirstTry…` | `AnythingElseUnderAKeyIsAnotherCommand` | restated: other content is sent, and not refused |
+| `RetryAfterBacklog.OpenBugANewKeyIsSent…` | `ListsTellAFullQueuesKeysFromNewOnes`, `TheListsOutlastARestart` | as strict |
+| `TwinStory.OpenBugATwinThatIsCutOff…` | the same, passing | demands `disputed`, but only of two installations, and not of a copied card |
+| `TwinStory.OpenBugSoDoesOneThatIsFarBehind` | the same, passing | likewise |
+| `TwinStory.OpenBugSoDoesOneWhoseReceiptIsLost` | the same, passing | likewise |
+| `ZoneStory.OpenBugAConsoleRefusesAName…` | `StaleConsoleStory.ACommandByANameThatHasMoved…` | restated: `overridden`, and not refused |
+| `ZoneLeapStory.OpenBugANewUnitKnows…` | the same, passing | as strict |
+| `AgeStory.OpenBugACommandOfAFoldersFirstSeconds…` | unchanged | **still fails** |
+| `test_an_unused_spare…` | in `test_roster_changes.py` | as strict: that console must still command |
+| `test_an_old_folder_with_its_old_roster…` | `test_an_old_register_with_its_old_roster…` | as strict, on running nodes |
+| `test_a_restored_disk_image…` | its second case | likewise |
+| `test_a_stolen_relay_cannot…` | in `test_receipts.py` | as strict, once its wait was put back from 60 to 180 s |
+| `TrustedTime.OpenBugALeapAddsNothing…` | `OwnClock.AStepChangesTheName…`, `AgeStory.EveryNodeKnowsTheLengthOfAStep…` | as strict |
+| `TimeOffers.OpenBugARecordedOffer…` | `Handshake.ARecordedEcho…` | as strict |
+| `RestartStory.OpenBugNorIfItsOwnOrder…` | the same, passing | as strict |
+| `RestartStory.OpenBugNorIfThatLeap…` | the same, passing | as strict |
+| `test_a_close_that_has_an_hour…gives_up…` | `Gate.OnUnknownExpiryOrAgeItClosesAtOnce`, `test_after_a_power_cut_an_expiry_is_unknown…` | as strict, and with a real node |
+| `ForkAndALaterView.OpenBug…` | the same, passing | as strict |
+| `LogWithAStolenRelay.OpenBug…` | the same, which now shows little, and `ForkWatchTest.NoClaimHaltsANodeWhoseOrderWorks` | restated: a claim still halts a node whose order is paused |
+| `Proofs.OpenBugALongBroadcast…` | `…DoesNotApply` | restated: `unproven`, and not `forged` |
+| `test_a_reader_that_gives_only_mesh_and_index…` | the same, passing | as strict |
+| `test_a_condition_that_gives_only_an_index…` | the same, passing | as strict |
+| `test_a_command_that_waited_before…` | in `test_bridge_clock.py` | as strict |
+| `test_an_entry_that_waited…` | there too | as strict: no entry with an expiry reads live on the topic |
+| `test_an_entrys_age_counts…` | the one above | restated: the topic gives no age |
+| `test_a_command_that_an_emptied_console…` | the same, passing | as strict |
+| `test_a_client_can_keep_its_token…` | in `test_tls.py` | as strict |
+| `Retry.OpenBugAKeyOfTheFirstRelease…` | unchanged | **still fails** |
+| `Proofs.OpenBugNobodyCanPass…` | the same, passing | restated: `unproven` until the mesh's first proof, and then `forged` |
+
+## The eight on real processes
+
+The study's own file was also run against `657159a4`, with a UUID for its key. Seven passed. The one on subjects cannot set its scene, since "take" without a condition is now refused.
+
+| scene | what stands now | verdict |
+| --- | --- | --- |
+| a retry at another console | `test_repeats.py` | as strict, given a UUID; it reads the gate's log and runs no gate |
+| a "close" outlasts a power cut | `test_a_close_that_it_missed_outlasts…` | restored: in the replacement the gate already had the entry |
+| a replaced unit confirms | `test_receipts.py` | as strict |
+| what applies is proven | `test_an_inbox_has_only…` | as strict |
+| two subjects with one code | `test_repeats.py`, with "claim" | as strict |
+| a unit left from a drill | `test_strays.py` | as strict, in three forms |
+| `install` with a damaged `node.json` | `test_a_successor_is_not_installed_unasked…` | as strict |
+| a unit switched on early | `test_old_time.py` | as strict |
+
+## What was restored
+
+| test | what it had lost | result |
+| --- | --- | --- |
+| `TwinStory.DistantTwinsThatStartWithTheField…` | A spare now gets a nonce of its own, so the twin was no longer a copy. | **fails**: `OpenBugNorDoCopiesOfOneUsedCard` |
+| `TwinStory.TwinsThatStandFarApart…` | the same | passes: `NorCanCopiesOfOneCard` |
+| `RetryAfterBacklog.ListsTell…` | that the urgent command goes first | **fails**: `OpenBugTheUrgentCommandDoesNotWaitForItsLists` |
+| `RetryProperty` | first tries, and that no try is denied once an earlier one is in the log | passes 50,000 stories |
+| `Retry.ASearchCallsNothingUnsent…` | its keys | passes: `NorAKeyedCommand` |
+| `ZoneStory.TheLongestCommand…` | 36 of its 100 keys | passes: `SoIsOneWhoseMarksNeedAList` |
+| `test_an_upgrade_under_load…` | the installs and restarts under load | UPGRADE |
+| `Gate.NorAtAGateThatKnowsNoAges` | one row's figures | passes |
+| four rows of `limits.toml` | A recorded miss excused seed 1, which 2.0.0 held to the limit. | pass, with `kept_seeds` |
+
+Three changes of timing or seed were let stand. `GivenUpRevocation` waits up to 1 s for its checker's sake. `LoneConsole.ItOffersItsTime…` begins after the first census.
+`StrangerStory.AConsoleThatHearsOfItsAdmissionLate…` checks 16 seeds where it checked one, and still must reach its scene once.
+
+## What is weaker than in 2.0.0
+
+- **Copies of one used card can confirm a command** before it turns `disputed`. The 3 s hold prevented that.
+- **An urgent command waits for the keys that it cancels.** On 25 nodes and one seed it was accepted after 2.0 s behind none or 100, 2.7 s behind 900, and 9.1 s behind 8,000.
+- A gate that knows no ages has lost `last_leap`. `Gate.NorIfItsConsoleMadeMeshTimeLeap` now gives it ages, so nothing shows that a stale "open" spares a newer "close" across a step without them.
+- A key that is used again for other content is no longer refused.
+- A replaced console reads along until `revoke` changes the key, and a second `--replace` no longer ends a spare that the register has forgotten.
+- A relay refuses more reads that filter by another unit.
+- A mesh of 1.0.0 needs all its new bundles before it starts, and cannot get them under load.
+- A receipt's notice may take 18 bytes, and not 6.
+- The limits' values are unchanged, but one seed of the long line takes 12 s where 2.0.0 took 4 s at most. A miss may also grow by its margin unnoticed, and one of `inf` without bound.
