@@ -150,6 +150,7 @@ Older topics say *parcel* for message, *piece* for fragment, *mark* for watermar
 | [The fault search](fault-search.md) | It checks every step, reads the disks, and lays traits over a plot. 100,000 passing seeds had missed real bugs. |
 | [Tests for the bugs that stay open](open-bug-tests.md) | Each states the promise, and must fail. |
 | [Limits are judged over seeds](limits-over-seeds.md) | One table, played on eight seeds. That showed misses which one seed had hidden. |
+| [A second reading of the replaced tests](replaced-tests.md) | The easings were in tests that kept their names. Two failed once restored. |
 
 ## The code
 

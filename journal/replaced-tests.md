@@ -67,17 +67,20 @@ The study's own file was also run against `657159a4`, with a UUID for its key. S
 | `RetryProperty` | first tries, and that no try is denied once an earlier one is in the log | passes 50,000 stories |
 | `Retry.ASearchCallsNothingUnsent…` | its keys | passes: `NorAKeyedCommand` |
 | `ZoneStory.TheLongestCommand…` | 36 of its 100 keys | passes: `SoIsOneWhoseMarksNeedAList` |
-| `test_an_upgrade_under_load…` | the installs and restarts under load | UPGRADE |
+| `test_an_upgrade_under_load…` | the installs and restarts under load | passes |
 | `Gate.NorAtAGateThatKnowsNoAges` | one row's figures | passes |
 | four rows of `limits.toml` | A recorded miss excused seed 1, which 2.0.0 held to the limit. | pass, with `kept_seeds` |
 
 Three changes of timing or seed were let stand. `GivenUpRevocation` waits up to 1 s for its checker's sake. `LoneConsole.ItOffersItsTime…` begins after the first census.
 `StrangerStory.AConsoleThatHearsOfItsAdmissionLate…` checks 16 seeds where it checked one, and still must reach its scene once.
 
+Each of the four rules on strays was removed, and a test failed. So it did for three rules whose stories moved to the table, on seed 1 alone.
+
 ## What is weaker than in 2.0.0
 
 - **Copies of one used card can confirm a command** before it turns `disputed`. The 3 s hold prevented that.
 - **An urgent command waits for the keys that it cancels.** On 25 nodes and one seed it was accepted after 2.0 s behind none or 100, 2.7 s behind 900, and 9.1 s behind 8,000.
+- **A key of 2.0.0 can double a command** that is retried after the upgrade, on a disk that has yet to read the log. That release searched first.
 - A gate that knows no ages has lost `last_leap`. `Gate.NorIfItsConsoleMadeMeshTimeLeap` now gives it ages, so nothing shows that a stale "open" spares a newer "close" across a step without them.
 - A key that is used again for other content is no longer refused.
 - A replaced console reads along until `revoke` changes the key, and a second `--replace` no longer ends a spare that the register has forgotten.

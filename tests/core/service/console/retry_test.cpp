@@ -732,6 +732,25 @@ TEST_F(Retry, ASearchCallsNothingUnsentWhileTheNodeWithholdsAnEntryForItsProof) 
     EXPECT_EQ(std::pair(spare.state(sent), spare.state(left)), std::pair(in_doubt, unsent));
 }
 
+TEST_F(Retry, NorAKeyedCommand) {
+    const Ticket sent = original.submit(keyed("a"));
+    const Ticket left = original.submit(keyed("b"));
+    copy_to_spare();
+    admit(original);
+    order_next(original, {.commands_max = 1});
+    spare.withholds_entries = true;
+    admit(spare);
+    catch_up(spare);
+    spare.be_heard();
+    EXPECT_NE(spare.state(sent), unsent);
+    EXPECT_EQ(spare.state(left), in_doubt);
+
+    spare.withholds_entries = false;
+    spare.console->on_own_entry(1, log.front());
+    spare.be_heard();
+    EXPECT_EQ(std::pair(spare.state(sent), spare.state(left)), std::pair(accepted, unsent));
+}
+
 // It read its entry while it was not admitted, so the command was still pending.
 TEST_F(Retry, ANewBundlePutsNoCommandInDoubtThatHasItsIndex) {
     admit(original);
@@ -881,6 +900,13 @@ TEST_F(RetryAfterBacklog, ListsTellAFullQueuesKeysFromNewOnes) {
     send_through_close();
     EXPECT_EQ(opens_carried_out(0, queue_commands_max), 0U);
     EXPECT_EQ(opens_carried_out(queue_commands_max), 100U);
+}
+
+// They go first, so that no lost disk leaves it in the log without them.
+TEST_F(RetryAfterBacklog, OpenBugTheUrgentCommandDoesNotWaitForItsLists) {
+    cancel(queue_commands_max);
+    send_through_close();
+    expect_open_bug([&] { EXPECT_EQ(log.size(), 1U); });
 }
 
 TEST_F(RetryAfterBacklog, TheListsOutlastARestart) {
@@ -1069,6 +1095,10 @@ private:
         std::set<std::size_t> denied;  // the tries that were called expired or cancelled
         std::set<std::size_t> logged;
         std::optional<LogIndex> index;  // of the one that counts
+
+        [[nodiscard]] bool was_denied_in_error() const {
+            return !logged.empty() && !denied.empty() && *logged.begin() <= *denied.rbegin();
+        }
     };
     struct Try {
         std::size_t command = 0;
@@ -1084,6 +1114,7 @@ private:
         const std::size_t number = random_.below(commands_.size());
         Command& command = commands_[number];
         if (command.tries == 0 || !command.submission.retry_key.empty()) {
+            command.submission.first_try = command.tries == 0 && random_.chance(0.7);
             tries_.try_emplace(machine.offer(command.submission).command.ticket,
                                Try{number, command.tries++});
         }
@@ -1128,7 +1159,7 @@ private:
         RC_ASSERT(command.index.has_value() ||
                   (has_cancelled_ && !command.submission.urgent && !entry.targets.empty()));
         command.logged.insert(flight.attempt.number);
-        RC_ASSERT(!command.denied.contains(flight.attempt.number));
+        RC_ASSERT(!command.was_denied_in_error());
         log_.push_back(flight.entry);
         last_ = flight.id;
         if (source_) {
@@ -1154,7 +1185,7 @@ private:
             RC_ASSERT(update.state != accepted || !command.logged.empty());
             if (update.state == expired || update.state == cancelled) {
                 command.denied.insert(attempt.number);
-                RC_ASSERT(!command.logged.contains(attempt.number));
+                RC_ASSERT(!command.was_denied_in_error());
             }
         }
     }
