@@ -90,3 +90,13 @@ Before the rules of [recovery](../docs/maintainers/ordering.md) were built, 5 of
 
 One alarm was the search's own. It started counts at up to 2^39, past the 2^36 that a frame can hold, and logs forked. That is 72 years of peak load, so the draw
 now stops short of it.
+
+## Retries amid changes of the roster
+
+| finding | how often | cause |
+| --- | --- | --- |
+| A least age is too large, by up to 0.7 s | about 1 in 2,000 | A stamp that leads for a slow card counts its lead as a wait. That was measured from mesh time at the stamper's last step, which was up to 1.4 s stale while its clock stood ahead. It now takes the present. |
+| The search dies, and names no seed | with the above | Its last look at the broken mesh threw again. |
+| A routine command follows an urgent one | 3 of 3,000 | The check's own. It gave an urgent retry a place of its own, though the entry was the first try's. |
+| The same | 1 of 143, with orders to go on | The check's own. The console had given the routine command up before, and the client then sent it at another. |
+| A sender is told another verdict | 5 of 759, with both traits | The check's own. A cancelled try reads `repeat`, and its sender hears `overridden`. |

@@ -167,6 +167,8 @@ void Mesh::on_progress(Label label, TrueTime at, const CommandUpdate& update) {
     command.progress.stamp = stamp;
     if (update.state == CommandState::accepted) {
         command.accepted_at = at;
+    } else if (update.state > CommandState::accepted) {
+        command.given_up_at = command.given_up_at.value_or(at);
     }
     if (on_command) {
         on_command(command);

@@ -43,6 +43,7 @@ public:
         bool restamped = false;
         std::optional<TryTag> tag;  // if it has a key, so that the log may have another try in its place
         bool is_repeated = false;   // its console answered with an earlier try's ticket
+        std::optional<TrueTime> given_up_at;  // when its console first said that it would not send it
     };
 
     // No node has booted yet. The scenario's script plays as time passes; its duration does not apply.

@@ -28,6 +28,17 @@ Mesh::Label place_of(const Mesh& mesh, Mesh::Label label, const Entry& entry) {
     return label;
 }
 
+// An urgent command cancels only what still waits. A client may send again what had been given up by then.
+bool is_sent_anew(const Mesh& mesh, Mesh::Label routine, Mesh::Label urgent, const Entry& entry) {
+    const Mesh::Submitted& command = mesh.submitted().at(routine);
+    return command.tag && command.given_up_at.value_or(forever) <= mesh.submitted().at(urgent).at &&
+           std::ranges::any_of(mesh.submitted(), [&](const auto& labelled) {
+               const auto& [label, other] = labelled;
+               return other.tag == command.tag && other.console == entry.console &&
+                      (label > urgent || other.console != command.console);
+           });
+}
+
 }  // namespace
 
 RosterCheck::RosterCheck(const Scenario& scenario, Mesh& mesh) : mesh_(mesh) {
@@ -168,7 +179,8 @@ void RosterCheck::check_senders() const {
         const Mesh::Label place = place_of(mesh_, label, meaning.entry);
         for (const auto& [its_place, older] : routine[meaning.entry.console]) {
             if (its_place < place && older->entry.index > index && older->entry.verdict == Verdict::applies &&
-                meet(older->targets, meaning.targets)) {
+                meet(older->targets, meaning.targets) &&
+                !is_sent_anew(mesh_, its_place, place, older->entry)) {
                 invariant_broken(
                     fmt::format("entry {} (command {:016x}) is older than urgent entry {} (command {:016x}), "
                                 "and follows it at a unit",
