@@ -31,7 +31,7 @@ Mesh::Label place_of(const Mesh& mesh, Mesh::Label label, const Entry& entry) {
 // An urgent command cancels only what still waits. A client may send again what had been given up by then.
 bool is_sent_anew(const Mesh& mesh, Mesh::Label routine, Mesh::Label urgent, const Entry& entry) {
     const Mesh::Submitted& command = mesh.submitted().at(routine);
-    return command.tag && command.given_up_at.value_or(forever) <= mesh.submitted().at(urgent).at &&
+    return command.tag && command.given_up_at.value_or(forever) < mesh.submitted().at(urgent).at &&
            std::ranges::any_of(mesh.submitted(), [&](const auto& labelled) {
                const auto& [label, other] = labelled;
                return other.tag == command.tag && other.console == entry.console &&
