@@ -35,6 +35,8 @@ def test_exit_codes_tell_scripts_what_happened(stranded_console, cli):
     status = cli("status", *where, "--json", code=1)
     assert status["pause"]["cause"] == "founding" and status["pause"]["waiting_for"]
     assert "hears no other node, so it cannot tell" in cli("status", *where, code=1).stdout
+    stranded_console.mesh.relays[0].start()
+    eventually(lambda: "emberline provision" in cli("status", *where, code=1).stdout)
     stranded_console.kill()
     assert "no answer" in cli("status", *where, code=3).stderr
     assert "no node is running" in cli("send", "x", "--data", "nowhere", code=3).stderr

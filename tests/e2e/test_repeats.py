@@ -35,7 +35,8 @@ def test_the_key_that_send_makes_holds_at_another_console_and_a_counted_one_does
     first, second = mesh.consoles
     sent = cli("send", "sound", "--data", first.data, "--json")
     assert uuid.UUID(sent["retry_key"]).version == 4
-    assert cli("send", "sound", "--retry-key", sent["retry_key"], "--data", second.data, "--json")["index"] == sent["index"]
+    retry = cli("send", "sound", "--retry-key", sent["retry_key"], "--data", second.data, "--json")
+    assert retry["index"] == sent["index"]
     assert first.send(b"hush", retry_key="1")["index"] < second.send(b"hush", retry_key="1")["index"]
 
 
