@@ -692,7 +692,8 @@ class Judge:
                         event, lambda: event["docs"]
                     )
         places = {digest: entries[0]["index"] for digest, entries in self.logged.items() if entries}
-        told = [(e, a["index"] or places.get(a["digest"]), r) for e, a in self.accounts for r in a["receipts"]]
+        told = [(e, a["index"] or (places.get(a["digest"]) if r["state"] != "cancelled" else None), r)
+                for e, a in self.accounts for r in a["receipts"]]
         told += [(e, d["index"], r) for e, d in self.readings for r in d.get("receipts") or []]
         for event in self.of["units"]:
             for unit in event["docs"] * (event["code"] == 200):

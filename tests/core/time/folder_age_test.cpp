@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "support/open_bug.h"
+
 namespace emberline {
 namespace {
 
@@ -46,6 +48,12 @@ TEST(FolderAge, ALeftoverThatLostTimeInAPowerCutIsStillOlder) {
     age.follow(std::array{era(1, 0s, 125s, false, 1h), era(2, 140s, 150s, true, 130s)});
     EXPECT_TRUE(age.may_follow_submission(
         {.stamp = time_at(145s), .waited_s = waited_unknown, .long_wait_s = 50}, {}));
+}
+
+// The order stood at 101 s when it came, and still when the unit was installed. Its stamp leads by 0.5 s.
+TEST(FolderAge, OpenBugSoIsOneThatCameWhileTheOrderStood) {
+    const Entry entry{.stamp = time_at(153500ms), .waited_s = waited_unknown, .long_wait_s = 52};
+    expect_open_bug([&] { EXPECT_TRUE(FolderAge{time_at(101s)}.may_follow_submission(entry, {})); });
 }
 
 TEST(FolderAge, ButNotOneThatCameOnceTheOrderHadPassedTheInstallation) {

@@ -1,0 +1,86 @@
+# Checking release 3.0.0 from outside
+
+**The problem.** Retries, the roster, time, receipts and reading were redesigned at once, and each was tested mostly alone. The audit had no retry at another console, no change of the roster, no inbox and no least age.
+
+**The choice.** Make them meet. In [the audit](../docs/maintainers/audit.md), the same commands now move between consoles, name a unit or zone that moves, and reach a unit that is replaced. The soak, an outside script on 2.0.0, is now `tests/soak`.
+Merging the two was not tried: the audit runs at four times real time, and the soak's exact ages need real time and a reference clock.
+
+## What they found
+
+| find | by | outcome |
+| --- | --- | --- |
+| Urgent commands to nine units outside a zone cancelled that zone's queued command | soak | fixed |
+| A long command to a name, retried after the name had moved, was sent again and read `unknown`, and its sender got 200; or it was `unsent` though it had applied | audit | fixed, but two tries that are both on their way still give `unknown`, which the audit does not excuse |
+| A console that was fetching the log answered 200 for an overridden command | audit | fixed |
+| After a lost page, delivered commands read `unsent` | a reproduction | fixed |
+| A command that a rename overrode had the reason "overridden by an urgent command" | audit | fixed |
+| A single try that was cancelled read `repeat` | audit | fixed |
+| A node that slept through a change of medium gave a least age 4.7 s too great | audit | fixed |
+| An added unit that never came on was missed by nobody | a find | fixed |
+| A restarted console's leftover, queued while the order stood, is not `before_installation` at a unit that was installed 32 s later | soak, seed 920003 | open |
+| Nor are commands that were stamped up to 7.7 s before an emptied unit's boot, and accepted after it | soak, seed 910010, in both of two runs | open |
+| After a power cut under a partition, fresh commands read `unknown` at 29 of 36 nodes, for up to 6 s after the order resumed | soak, seed 940002 | open |
+| A repeated `provision --rename` told the index of a later change of key | audit | seen once, and not since |
+
+## The runs
+
+All ran beside other work, at a load of 80 to 170 on 32 cores, so no time here is a benchmark.
+
+RUNS
+
+## How the soak was ported
+
+The script crashed on this release's answers. Its load and faults are as they were, and its switch for excusing rules is gone.
+
+| change | why |
+| --- | --- |
+| The reference clock is a lone console's `mesh_time`, not a lone relay's `pause.for_s` | That had become the machine's time, so sound ages looked too small |
+| `unproven` counts as `applies` between nodes. New: `applies` must be authenticated | The verdict differs by node |
+| A `repeat` is no second delivery, overrides nothing, and is in no filtered read. New: each needs a change of disk, and the true first try | The log judges retries |
+| Other bytes under a key are judged as a command of their own | `key_reused` is gone |
+| A receipt that comes before its index is judged by the command's entry | A console may know it first |
+| A row's battery may be older than its state, if its ages do not say otherwise | A receipt carries the state alone |
+| New: `age_max_s` is never too small, and `age_min_s` never too great, but for 0.5 s a medium. `before_installation` counts the sender's `waited_s` | There are two bounds now |
+| **Looser:** a live command may read `unknown` if the reader has not caught up, its radio is away, it booted while muted, or the whole field has lost power since the submission | 2.0.0 called these expired, or held the read |
+| **Looser:** `before_installation` may be true within a unit's time off in such cuts, and its unsaved uptime | No unit can know that time. 2.0.0 breaks the old rule on the same two seeds |
+| **Looser:** a relay may refuse `target=` another unit across a zone's command | Its bundle has no other unit's zones. The changelog says so |
+
+The audit had been eased in one way for repeats: a `repeat` alone kept an accepted command, and any urgent entry for its target explained one. Now only an urgent command of its own console, later than its first try, does.
+It allows one thing that it did not: a first try's own index, told with `repeat: null`, may give way to another console's try.
+
+**Wrong guesses.** The relay's refusal was first taken for 2.0.0's own; a run on 2.0.0 showed that it is new. At 600 nodes, `revoke --timeout 10` never outlasts its census however often it is run, which spoilt the first large run.
+
+## The older scripts
+
+At 8d8b5795 all 16 reproductions hold, and 140 of the 175 older finds hold unchanged. Another 23 hold with the edit below, as do growth finds 4 to 9, four of them over TLS. Growth finds 1 to 3 are about speed, and are as open as before.
+
+| scripts | what stopped them | with that edited | test |
+| --- | --- | --- | --- |
+| `rezoned_unit_gets_old_commands`, `rezoned_gate_obeys_old_command`, `gate_obeys_old_zone_command` | `--rename` needs a console | held | `test_names_and_zones_move_at_one_index_and_history_stays` |
+| `name_moved_in_two_steps_moves_wrong_gate` | the same, and it awaited an alarm | held | `test_a_command_that_waited_while_its_name_moved_reaches_no_wrong_gate` |
+| `zone_confirmed_after_console_restart` | likewise | held | `StaleConsoleStory.ItAwaitsTheMembersThatTheZoneHasAtTheCommandsIndex` |
+| `condition_misses_new_zone` | `--rename` needs a console | held | `StaleConsoleStory.AConditionThatMissedItsTargetsNewZoneFails` |
+| `routine_follows_urgent` | the same | held | `StaleConsoleStory.NothingOlderFollowsAnUrgentCommandAtANewMember` |
+| `urgent_cancels_other_zone` | the same | held | the audit's "nothing is dropped without cause" |
+| `retry_refused_after_rename` | the same | held | `ZoneStory.AConsoleAnswersARetryWhateverHasChangedSince` |
+| `old_token_works_again` | the same | held | `test_an_installation_never_brings_a_changed_token_back` |
+| `replaced_console_still_applies` | a replacement counts once it is on, and changes no key | held | `VerdictStory.AReplacedConsolesUnsignedCommandsAreForgedAndItsSuccessorsAreNot` |
+| `retry_answered_with_forged_entry` | the same | held | `VerdictStory.ARevokedConsolesForgedTryDoesNotStopItsRetryElsewhere` |
+| `replacement_gets_stolen_keys` | the same | held | `test_the_recipe_on_an_old_copy_ends_well_only_once_the_thief_is_out` |
+| `forged_after_console_replaced` | the same | held | `VerdictStory.AMacThatWasOnItsWayToTheOldGateIsNotForgedAtTheNew` |
+| `import_thrown_away_by_start_at_present` | an enrolment is one more entry | held | `LogImport.IsNotGivenUpForAnOrderToStartAtThePresent` |
+| `interrupted_import_locks_node_out` | the same | held | `test_an_import_under_sudo_hands_over_what_an_interrupted_one_left` |
+| `udp_deaf_after_replug` | another machine needs TLS | held | `test_multicast_is_heard_again_after_its_adapter_is_reset` |
+| `udp_list_with_dead_hosts` | the same | held | `test_hosts_that_are_off_silence_no_others_in_a_list` |
+| `bridge_lost_answers` | an expiry needs the bridge's `clock` | held | `test_every_command_of_a_long_outage_is_answered_with_its_true_fate` |
+| `bridge_broker_crash_repeats_command` | the same | held | `test_what_a_crashed_broker_brings_back_keeps_its_age` |
+| `long_messages_deafen_bridge` | the same | held | `test_messages_that_are_too_long_to_be_passed_on_hold_no_command_back` |
+| `gate_exits_without_state` | the state is a folder | held | `test_without_its_state_it_outlives_a_report_that_contradicts_its_earlier_one` |
+| `key_reused_after_new_disk` | other bytes under a key are another command | held, expecting that | `Retry.AnythingElseUnderAKeyIsAnotherCommand` |
+| `wiped_console_takes_reused_key` | so is another condition: a client that reads its index anew for a retry now commands twice | | the same |
+| `interrupted_rename_hides_bundles` | a rename writes no bundle, and the script never ends | | `test_renaming_and_retiring` |
+| `forged_after_add_authority`, `former_console_history_forged`, `old_register_console_has_no_alarm`, `replace_during_add_authority`, `ignored_close_obeyed_after_upgrade` | no node runs without an authority | | `test_one_step_gives_a_released_mesh_its_authority`, which has no former console |
+| `old_backup_advice_makes_second_authority` | the same | | `test_a_backup_from_before_the_authority_leads_to_no_second_one` |
+
+`power_cut_seats_dead_boots`, `uneven_card_stalls_everyone` and `spare_voters_overstated` end as they do on 2.0.0.
+**`grown_mesh_costs_too_much` is a regression:** 160 enrolments at once raise the cost to 1.07 and 1.17 in two runs, against 0.6.

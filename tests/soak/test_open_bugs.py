@@ -1,0 +1,16 @@
+"""The processes' timing is real, so a seed does not show its bug in every run."""
+
+import subprocess
+import sys
+
+import pytest
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="see journal/outside-check.md")
+@pytest.mark.parametrize("seed, rule", [(940002, "unknown_without_cause"), (910010, "waiting_command_passes_for_new")])
+def test_the_rule_holds(emberline, repository, seed, rule):
+    command = [sys.executable, "-m", "tests.soak", emberline, "--seed", str(seed)]
+    result = subprocess.run(command, cwd=repository, capture_output=True, text=True)
+    if result.returncode and not result.stdout.endswith(f"BROKEN: {rule}\n"):
+        pytest.fail(result.stdout + result.stderr)
+    assert result.returncode == 0, result.stdout
