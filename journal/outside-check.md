@@ -26,7 +26,12 @@ Merging the two was not tried: the audit runs at four times real time, and the s
 
 All ran beside other work, at a load of 80 to 170 on 32 cores, so no time here is a benchmark.
 
-RUNS
+| check | build | seeds | result |
+| --- | --- | --- | --- |
+| soak, while it was ported | several | 910001 to 910016, 920001 to 920014 | the finds above |
+| soak | 604c0436 | 940001 to 940020 | 19 held, and 940002 broke. 940012 held once a mistake of the port was undone, which had matched a cancelled try's receipt with a later try's entry |
+| audit, 16 nodes | 604c0436 | 201 to 206; again 101, 104, 105 | all held |
+| audit, 600 nodes | 8d8b5795 | 6002 | 527,322 deliveries. Seven promises broke, and each example shown was a long retry to a moved name |
 
 ## How the soak was ported
 
