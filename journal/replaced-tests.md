@@ -44,7 +44,7 @@
 
 ## The eight on real processes
 
-The study's own file was also run against `657159a4`, with a UUID for its key. Seven passed. The one on subjects cannot set its scene, since "take" without a condition is now refused.
+The original file of these eight scenes was also run against `657159a4`, with a UUID for its key. Seven passed. The one on subjects cannot set its scene, since "take" without a condition is now refused.
 
 | scene | what stands now | verdict |
 | --- | --- | --- |
