@@ -32,6 +32,7 @@ All ran beside other work, at a load of 80 to 170 on 32 cores, so no time here i
 | soak | 604c0436 | 940001 to 940020 | 19 held, and 940002 broke. 940012 held once a mistake of the port was undone, which had matched a cancelled try's receipt with a later try's entry |
 | audit, 16 nodes | 604c0436 | 201 to 206; again 101, 104, 105 | all held |
 | audit, 600 nodes | 8d8b5795 | 6002 | 527,322 deliveries. Seven promises broke, and each example shown was a long retry to a moved name |
+| audit, 600 nodes | 604c0436 | 6003 | 634,648 deliveries and 1,412 boots. Six promises broke, and each example shown was one command whose two tries crossed a move of its name. The second read `unknown`, nobody acted on it, and no sender got 200 |
 
 ## How the soak was ported
 
