@@ -57,8 +57,29 @@ It takes 21 MB on disk, as much in memory, and as much again in the store's copy
 - **Calling a retry `unknown` whenever a name had moved and the first try had MACs.** It was sent again each time. That verdict is now only for two tries on their way at once. A forger's copy can still pass for the first try of a command by name from a console that lacks part of the log, once the roster has changed.
 - The estimate was 550 fewer lines. The console, command and log folders grew by about 400, the split of the queue included.
 
+## Keys from before an upgrade
+
+With the search gone, a new disk sent the retry of a 2.0.0 command before it had that entry. The log does not match the two kinds of tag, so it acted twice.
+
+| option | verdict |
+| --- | --- |
+| the retry carries its former tags, and the log judges | not built. It takes up to three more tags, and relays have no index of what they judged before the upgrade |
+| every new disk waits for its log | not built. It brings the search's wait back to meshes that have no such entry |
+| tell by the console's last command, which its admission names | unsound. A new command may have followed the old one |
+| **wait only where such entries can be** | chosen. `View::founding` is 0 in a mesh founded before format 4, and a console has the view when it is admitted. In any other mesh only inherited entries can be old |
+
+It costs no byte. In an upgraded mesh a key without `first_try` waits for the refill, as in 2.0.0, and later commands to its targets wait behind it. The wait could end at the first entry with a new tag, which was not built.
+A disk that started at the present never gets those entries. Holding its keys would stop them for good, so it sends them.
+
+`test_former_keys.py` shows it on real processes: without the wait, entry 36 of a 2.0.0 mesh went again as entry 115. The test's first form, with a short log and every node starting at once, passed without the cure too.
+
+## An urgent command's lists stay before it
+
+Sending them after it, as 2.0.0 did, would end its wait. But 2.0.0 covered the gap with a Bloom filter that could drop a new command. Without that, a disk lost in the gap lets a cancelled "open" be retried after the "close": the `RetryAfterBacklog` tests lose it just there.
+A safe cure needs the entry to say that lists follow, and a verdict for keyed commands to its targets until they have come. That changes the body and every node's judge, and was not tried.
+
 ## What is left
 
 - A node that started at the present goes by one bit: the console had read its whole log. If it starts between two tries that are both on their way, it calls the second `applies`. It has not seen the first, so it acts once.
 - A console that lacks part of the log cannot set that bit for a UUID, and such a node says `unknown`.
-- Only its own console finds a tag of an earlier release, and only once it has the entry. The first release has no tags.
+- Only its own console finds a tag of an earlier release, and not on a new disk that started at the present, which 2.0.0 refused to do. The first release has no tags.

@@ -144,7 +144,8 @@ OwnLog Node::Parts::own_log() {
             [this] { return !own_unchecked_.empty(); },
             submitted_by,
             members,
-            [this](LogIndex index) { return shared_past_.includes(index); }};
+            [this](LogIndex index) { return shared_past_.includes(index); },
+            [this] { return order_.may_predate_format_4() ? log_index_max : config_.inheritance.entries; }};
 }
 
 void Node::Parts::on_entry(LogIndex index, const StoredEntry& entry) {

@@ -42,9 +42,10 @@ public:
         }
         repeats = std::make_unique<Repeats>(log, read, TryIndex{disk.records, *writes});
         const auto submitted_by = [this](const Entry&) { return logged_by.value_or(now); };
-        console = std::make_unique<Console>(config.id, Recovered{disk.records, damaged},
-                                            OwnLog{log, *repeats, read, inherited, hash_at,
-                                                   [this] { return withholds_entries; }, submitted_by},
+        OwnLog own{log,         *repeats, read, inherited, hash_at, [this] { return withholds_entries; },
+                   submitted_by};
+        own.former_through = [this] { return former_through; };
+        console = std::make_unique<Console>(config.id, Recovered{disk.records, damaged}, std::move(own),
                                             *writes, Prover{config, trust}, Seed{boots});
     }
 
@@ -122,6 +123,7 @@ public:
     MemoryDisk disk;
     LogState log;
     LogIndex inherited = 0;
+    LogIndex former_through = 0;
     bool withholds_entries = false;
     std::optional<Instant> logged_by;  // when the commands in its log were submitted, at the latest
     GossipStore gossip_store;

@@ -116,6 +116,10 @@ bool Order::has_reached_view() const {
     return engine_->timeline_.has_reached_view();
 }
 
+bool Order::may_predate_format_4() const {
+    return engine_->timeline_.view().founding == 0;
+}
+
 OrderRoles Order::roles() const {
     const SourceState state = engine_->console_ ? engine_->console_->admission() : SourceState::not_a_console;
     return {.voter = std::ranges::count(engine_->common_.view().voters, engine_->common_.self) > 0,

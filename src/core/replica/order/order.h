@@ -71,6 +71,8 @@ public:
     // One of these made that stamp of a command that is in order here. Empty if there is no telling.
     [[nodiscard]] std::vector<ClockLedger::Clock> makers_of(NodeId console, Stamp stamp) const;
     [[nodiscard]] bool has_reached_view() const;  // its commit point lies in the newest
+    // False only once it has heard that its mesh was founded with disk format 4 or later.
+    [[nodiscard]] bool may_predate_format_4() const;
     [[nodiscard]] OrderRoles roles() const;
     // No message or clock that this node knows of is later.
     [[nodiscard]] Stamp newest_stamp() const;

@@ -399,6 +399,13 @@ void CommandQueue::send_again(Instant now, BookedCommand& command) {
     }
 }
 
+// The log takes no entry of an earlier release for a first try, so only this console can stop the retry.
+bool CommandQueue::awaits_former_entries(const BookedCommand& command) const {
+    const LogIndex through = is_first_try(command) ? 0 : log_.former_through();
+    return through > 0 && ((!knows_own_entries() && log_.state.judged.index < through) ||
+                           tries_.former_try(command).kind == EarlierTry::Kind::not_yet);
+}
+
 // A command may pass one that is held, but a target gets its commands in their order.
 BookedCommand* CommandQueue::next() const {
     if (!admissions_.is_admitted() || halted_ || writes_.is_failing()) {
@@ -408,7 +415,8 @@ BookedCommand* CommandQueue::next() const {
     for (BookedCommand* command : line_) {
         const std::vector<NodeId> targets = remaining_targets(*command);
         if (std::ranges::none_of(targets, [&](NodeId target) { return held.contains(target); }) &&
-            !awaits_index(command->progress.ticket) && !overtaker_.holds(*command)) {
+            !awaits_index(command->progress.ticket) && !overtaker_.holds(*command) &&
+            !awaits_former_entries(*command)) {
             return command;
         }
         held.insert(targets.begin(), targets.end());

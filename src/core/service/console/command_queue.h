@@ -80,6 +80,7 @@ private:
     void settle_doubts();
     void send_again(Instant now, BookedCommand& command);
 
+    [[nodiscard]] bool awaits_former_entries(const BookedCommand& command) const;
     [[nodiscard]] BookedCommand* next() const;
     // Nothing if the command has ended instead, or has put its lists before itself.
     [[nodiscard]] std::optional<Entry> entry_to_send(Instant now, BookedCommand& command);

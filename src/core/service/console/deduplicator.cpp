@@ -47,6 +47,20 @@ EarlierTry Deduplicator::earlier_try(const CommandRecord& command) const {
             return other && have_same_hash(*other, tag) && entry.payload == submission.payload;
         });
     }
+    if (const EarlierTry former = former_try(command); former.kind != Kind::none) {
+        return former;
+    }
+    Entry next = entry_of(submission);
+    next.targets = tag.is_remainder && !next.zone && !remaining_targets(command).empty()
+                       ? remaining_targets(command)
+                       : next.targets;
+    next.console = self_;
+    next.retry_tag = packed(tag);
+    return log_.repeats.before_sending(std::move(next));
+}
+
+EarlierTry Deduplicator::former_try(const CommandRecord& command) const {
+    const Submission& submission = command.submission;
     for (const RetryTag former : former_tags_of(submission, command.progress.ticket)) {
         const EarlierTry earlier = find(stem_of(former), [&](const Entry& entry) {
             return entry.console == self_ && has_content_of(submission, entry) &&
@@ -58,13 +72,7 @@ EarlierTry Deduplicator::earlier_try(const CommandRecord& command) const {
             return earlier;
         }
     }
-    Entry next = entry_of(submission);
-    next.targets = tag.is_remainder && !next.zone && !remaining_targets(command).empty()
-                       ? remaining_targets(command)
-                       : next.targets;
-    next.console = self_;
-    next.retry_tag = packed(tag);
-    return log_.repeats.before_sending(std::move(next));
+    return {};
 }
 
 EarlierTry Deduplicator::find(std::uint64_t hash, const std::function<bool(const Entry&)>& is_try) const {

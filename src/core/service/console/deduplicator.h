@@ -6,13 +6,15 @@
 namespace emberline {
 
 // Finds a console's commands in its log, whoever sent them. That only spares the air a retry, and gets its
-// sender an answer sooner: the log judges whatever is sent.
+// sender an answer sooner: the log judges whatever is sent. But it finds no try of an earlier release.
 class Deduplicator {
 public:
     Deduplicator(NodeId self, const OwnLog& log) : self_(self), log_(log) {}
 
     // `none` only if this console has read its whole log.
     [[nodiscard]] EarlierTry earlier_try(const CommandRecord& command) const;
+    // Among the judged entries of earlier releases alone.
+    [[nodiscard]] EarlierTry former_try(const CommandRecord& command) const;
     // With the flags that follow from the command itself.
     [[nodiscard]] TryTag tag_of(const CommandRecord& command) const;
     // Those by which an urgent entry cancels any try of it.

@@ -20,6 +20,8 @@ struct OwnLog {
     // Of an entry's zone, at its index; rising. If it is empty, they are those that the submission named.
     std::function<std::vector<NodeId>(const Entry&)> members;
     std::function<bool(LogIndex)> names_one_entry = [](LogIndex) { return true; };  // as at Node
+    // No later entry can be of disk format 3 or before.
+    std::function<LogIndex()> former_through = [] { return log_index_max; };
 };
 
 }  // namespace emberline

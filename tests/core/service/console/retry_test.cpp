@@ -970,9 +970,61 @@ TEST_F(Retry, OpenBugAKeyOfTheFirstReleaseHoldsOnAnotherDisk) {
     expect_open_bug([&] { EXPECT_FALSE(spare.queue().has_next()); });
 }
 
-TEST_F(Retry, OpenBugAKeyOfTheSecondReleaseHoldsOnADiskThatHasYetToReadTheLog) {
-    log.push_back(with_former_tag(entry_of(keyed("a")), former_tags_of(keyed("a"), 0)[0]));
-    last = CommandId{.stamp = 5};
+class RetryAfterUpgrade : public Retry {
+protected:
+    void SetUp() override {
+        log.push_back(with_former_tag(entry_of(keyed("a")), former_tags_of(keyed("a"), 0)[0]));
+        last = CommandId{.stamp = 5};
+        spare.former_through = log_index_max;
+    }
+};
+
+TEST_F(RetryAfterUpgrade, AKeyOfTheSecondReleaseHoldsOnADiskThatHasYetToReadTheLog) {
+    admit(spare);
+    const Ticket retry = spare.submit(keyed("a"));
+    spare.submit(keyed("b", "sound"));
+    EXPECT_FALSE(spare.queue().has_next());
+    send(spare, first_try(keyed("c", "close")));
+    send(spare, lasting("hush"));
+    catch_up(spare);
+    order_next(spare);
+    EXPECT_EQ(spare.progress(retry).index, 1U);
+    EXPECT_THAT(acts(), ElementsAre("open", "close", "hush", "sound"));
+}
+
+TEST_F(RetryAfterUpgrade, ARestartDoesNotEndTheWait) {
+    admit(spare);
+    send(spare, lasting("hush"));
+    spare.boot();
+    admit(spare);
+    spare.submit(keyed("a"));
+    EXPECT_FALSE(spare.queue().has_next());
+}
+
+TEST_F(RetryAfterUpgrade, ASuccessorWaitsOnlyForWhatItInherits) {
+    spare.former_through = spare.inherited = 1;
+    spare.boot();
+    log.push_back({.stamp = 5, .body = bytes_of("hush")});
+    admit(spare);
+    const Ticket retry = spare.submit(keyed("a"));
+    spare.submit(keyed("b", "sound"));
+    EXPECT_FALSE(spare.queue().has_next());
+    spare.deliver(log.front());
+    order_next(spare);
+    EXPECT_EQ(spare.progress(retry).index, 1U);
+    EXPECT_THAT(acts(), ElementsAre("open", "hush", "sound"));
+}
+
+TEST_F(RetryAfterUpgrade, ARetryWaitsWhileItsFirstTryIsRefilled) {
+    admit(spare);
+    spare.submit(keyed("a"));
+    catch_up(spare);
+    spare.disk.entries.erase(1);
+    EXPECT_FALSE(spare.queue().has_next());
+}
+
+TEST_F(RetryAfterUpgrade, OpenBugAKeyHoldsOnADiskThatStartedAtThePresent) {
+    spare.log.base.index = spare.log.judged.index = 1;
     admit(spare);
     spare.submit(keyed("a"));
     expect_open_bug([&] { EXPECT_FALSE(spare.queue().has_next()); });
