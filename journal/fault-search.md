@@ -99,4 +99,5 @@ now stops short of it.
 | The search dies, and names no seed | with the above | Its last look at the broken mesh threw again. |
 | A routine command follows an urgent one | 3 of 3,000 | The check's own. It gave an urgent retry a place of its own, though the entry was the first try's. |
 | The same | 1 of 143, with orders to go on | The check's own. The console had given the routine command up before, and the client then sent it at another. |
+| The same | 1 of 364, with clock steps and slow disks | Real. The routine command was stamped when the urgent one came, and had expired when that stamp proved void. So the urgent entry did not name its key, and a retry at another console applied. |
 | A sender is told another verdict | 5 of 759, with both traits | The check's own. A cancelled try reads `repeat`, and its sender hears `overridden`. |

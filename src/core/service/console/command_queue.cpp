@@ -373,7 +373,10 @@ void CommandQueue::on_admitted(Instant now, std::optional<CommandId> last) {
         dequeue(*command);
         if (command->progress.index) {
             book_.set_state(*command, CommandState::accepted);
-        } else if (disk_is_current) {
+            continue;
+        }
+        overtaker_.mark_for_countermands(*command);
+        if (disk_is_current) {
             send_again(now, *command);
         } else {
             book_.set_state(*command, CommandState::in_doubt);

@@ -145,6 +145,15 @@ std::vector<BookedCommand*> Overtaker::carry_out(BookedCommand& urgent,
     return cancelled;
 }
 
+void Overtaker::mark_for_countermands(const BookedCommand& routine) {
+    for (const Ticket ticket : routine.countermands) {
+        if (BookedCommand* const urgent = book_.find(ticket);
+            urgent != nullptr && shares_a_target(routine, *urgent)) {
+            tries_.add_marks(routine, urgent->overtaken);
+        }
+    }
+}
+
 bool Overtaker::renew_claims_on(BookedCommand& routine) {
     const std::vector<Ticket> countermands = std::exchange(routine.countermands, {});
     const auto is_forgotten = [this](Ticket urgent) { return book_.find(urgent) == nullptr; };

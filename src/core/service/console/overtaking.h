@@ -22,6 +22,8 @@ public:
     // void.
     [[nodiscard]] std::vector<BookedCommand*> carry_out(BookedCommand& urgent,
                                                         const std::deque<BookedCommand*>& stamped);
+    // The urgent commands that came while it was stamped name its key, even if it is never queued again.
+    void mark_for_countermands(const BookedCommand& routine);
     // Its stamp has proved void. False if that leaves it no target.
     [[nodiscard]] bool renew_claims_on(BookedCommand& routine);
     // After a restart: finds the marks of those that it has cancelled.

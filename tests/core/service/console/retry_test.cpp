@@ -670,6 +670,21 @@ TEST_F(Retry, AKeyOutlastsItsTicketByAWholeIncident) {
     }
 }
 
+TEST_F(Retry, AnUrgentCommandStopsTheRetryOfOneThatExpiredUnderAVoidStamp) {
+    admit(original);
+    const Ticket open = original.submit(first_try(keyed(uuid(1), "open", {gate})));
+    original.stamp();
+    original.queue().on_dropped(original.now);
+    original.now += 20s;
+    original.submit(urgent("close", {gate}));
+    original.now += 20s;
+    admit(original);
+    ASSERT_EQ(original.state(open), expired);
+    order_next(original);
+    send_elsewhere(keyed(uuid(1), "open", {gate}));
+    EXPECT_THAT(acts(), ElementsAre("close"));
+}
+
 TEST_F(Retry, ACancelledCommandStaysSoOnAnotherDisk) {
     admit(original);
     const Ticket open = original.submit(first_try(keyed("a", "open", {gate})));
