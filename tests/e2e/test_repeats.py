@@ -3,6 +3,7 @@
 import uuid
 
 from concurrent_tries import send_at_once
+from live_mesh import eventually
 
 
 def moves(gate, last):
@@ -29,6 +30,19 @@ def test_of_two_tries_in_flight_every_node_calls_the_later_a_repeat(mesh):
         assert [(entry["verdict"], entry.get("repeat_of")) for entry in node.log(2, start=start)] == [
             ("applies", None), ("repeat", start)]
     assert consoles[0].send(b"close", targets=gate.id, if_quiet_since=start)["verdict"] == "applies"
+
+
+def test_a_unit_takes_a_report_on_the_first_try_and_none_on_its_repeat(mesh):
+    gate = mesh.relays[0]
+    answers = send_at_once(mesh, b"open", targets=gate.id)
+    first, repeat = gate.log(2, start=answers[0]["index"])
+    assert repeat["verdict"] == "repeat"
+    for outcome in ("failed", "done"):
+        answer = gate.call("POST", f"/v1/log/{repeat['cursor']}/{outcome}", stale="true")
+        assert (answer.status, answer.json.get("error")) == (404, "not_a_target")
+    assert gate.call("POST", f"/v1/log/{first['cursor']}/done", stale="true").status == 200
+    for console, answer in zip(mesh.consoles, answers):
+        eventually(lambda: console.command(answer)["confirmed"])
 
 
 def test_the_key_that_send_makes_holds_at_another_console_and_a_counted_one_does_not(mesh, cli):

@@ -683,6 +683,9 @@ class Judge:
                     lambda: index
                 )
                 for event in tries:
+                    if index in self.log and self.log[index]["verdict"] == "repeat":
+                        self.expect(event["code"] not in (200, 409), "repeat_takes_no_report", event, lambda: index)
+                        continue
                     contrary = any(
                         e["outcome"] != event["outcome"] and e["t0"] < event["t"] for e in reports[node, index]
                     )
