@@ -69,6 +69,52 @@ TEST_F(FreshnessStory, WhatWaitedLongAtItsConsoleIsLiveButOlderThanAGateInstalle
     EXPECT_FALSE(read(gate, 3).second);
 }
 
+// Pulses have taken the commit point far past the last command, which is all that dates the new folder.
+TEST_F(FreshnessStory, ALeftoverIsOlderThanAGateInstalledInThePowerCut) {
+    mesh.run_for(2min);
+    mesh.cut(FaultKind::partition, {truck});
+    mesh.run_for(30s);
+    Submission leftover{.payload = {1}, .expiry = std::nullopt, .targets = {gate}};
+    leftover.urgent = true;
+    mesh.submit(truck, leftover);
+    mesh.run_for(5s);
+    std::ranges::for_each(mesh.nodes(), [&](NodeId id) { mesh.crash(id); });
+    mesh.act(ActionKind::wipe_disk, gate);
+    mesh.heal();
+    mesh.run_for(20s);
+    std::ranges::for_each(mesh.nodes(), [&](NodeId id) { mesh.boot(id); });
+    ASSERT_TRUE(delivers(gate, 2));
+    EXPECT_TRUE(read(gate, 2).first.before_installation);
+    ASSERT_TRUE(delivers(post, 2));
+    EXPECT_FALSE(read(post, 2).first.before_installation);
+    send(truck, "for the new gate");
+    ASSERT_TRUE(delivers(gate, 3));
+    EXPECT_FALSE(read(gate, 3).first.before_installation);
+}
+
+// Its own silence stops the order, and it can be a member again before it has put the backlog in order.
+TEST(AgeStory, WhatWasStampedWhileAConsoleWasSwappedIsOlderThanIt) {
+    for (const LogIndex commands : {12U, 30U, 60U}) {
+        Mesh mesh{field(grid_of(12), 4)};
+        mesh.run_for(90s);
+        mesh.crash(post);
+        for (unsigned sent = 0; sent < commands; ++sent) {
+            mesh.submit(node(2 + sent % 3), {.payload = Bytes(600, 1), .expiry = 1h});
+            mesh.run_for(60ms);
+        }
+        mesh.act(ActionKind::wipe_disk, post);
+        mesh.boot(post);
+        ASSERT_TRUE(mesh.run_until(
+            [&] { return mesh.status(post).installed && mesh.status(post).delivered == commands; }, 2min));
+        mesh.call(post, [&](Node& at, Instant now) {
+            for (LogIndex index = 1; index <= commands; ++index) {
+                EXPECT_TRUE(at.freshness(now, at.entry(index).value()).before_installation)
+                    << index << " of " << commands;
+            }
+        });
+    }
+}
+
 TEST_F(FreshnessStory, AConsoleThatKeptTimeThroughAPowerCutLeavesNobodyAFalseAge) {
     mesh.cut(FaultKind::partition, {truck});
     std::vector<NodeId> rest = mesh.nodes();

@@ -14,6 +14,7 @@ constexpr std::size_t forgotten_spans_max = 8;
 // That makes about 90 writes in three days.
 constexpr Stamp saving_gap_min = std::chrono::seconds{2} / stamp_tick;
 constexpr Stamp saving_share = 8;
+constexpr Stamp commit_lead_max = ordering::usual_lead_max + ordering::head_start;
 constexpr std::size_t spans_max = 255;
 constexpr std::uint64_t spans_follow = ordering::stamp_max + 1;  // where format 3 has its first leap
 
@@ -28,7 +29,7 @@ Stamp read_stamp(BitReader& in) {
 }  // namespace
 
 Stamp FolderAge::Span::final_age() const {
-    return origin ? surely_passed(last - ordering::usual_lead_max - ordering::head_start - *origin) : 0;
+    return origin ? surely_passed(last - commit_lead_max - *origin) : 0;
 }
 
 bool FolderAge::follow(std::span<const Era> eras) {
@@ -102,12 +103,17 @@ bool FolderAge::may_follow_submission(const Entry& entry, Pace pace) const {
     };
     const std::uint32_t wait_s =
         entry.waited_s == waited_unknown ? entry.long_wait_s.value_or(0) : entry.waited_s;
-    // A console that has restarted counts in stamps, from its commit point when the command came.
-    const bool may_be_stamps = entry.waited_s == waited_unknown;
+    const Stamp lead = entry.lead.value_or(ordering::usual_lead_max);
+    // The date covers only the commands that were in order then, so a later stamp needs an age too.
+    const auto may_be_older = [&](Stamp stamp, Stamp lead_max) {
+        return stamp <= installed_ || age_at(stamp, lead_max) <= 0;
+    };
+    // A console that has restarted counts in mesh time, from its commit point when the command came.
+    const bool may_be_stamps = entry.waited_s == waited_unknown && entry.long_wait_s;
     const bool may_be_time = !may_be_stamps || wait_s >= waited_unknown;
-    return entry.stamp - (may_be_stamps ? ticks(wait_s) : 0) <= installed_ ||
-           (may_be_time &&
-            ticks(wait_s) > age_at(entry.stamp, entry.lead.value_or(ordering::usual_lead_max)));
+    return may_be_older(entry.stamp, lead) ||
+           (may_be_stamps && may_be_older(entry.stamp - lead - ticks(wait_s), commit_lead_max)) ||
+           (may_be_time && ticks(wait_s) > age_at(entry.stamp, lead));
 }
 
 Bytes FolderAge::record() const {
