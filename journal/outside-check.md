@@ -17,8 +17,8 @@ Merging the two was not tried: the audit runs at four times real time, and the s
 | A single try that was cancelled read `repeat` | audit | fixed |
 | A node that slept through a change of medium gave a least age 4.7 s too great | audit | fixed |
 | An added unit that never came on was missed by nobody | a find | fixed |
-| A restarted console's leftover, queued while the order stood, is not `before_installation` at a unit that was installed 32 s later | soak, seed 920003 | open |
-| Nor are commands that were stamped up to 7.7 s before an emptied unit's boot, and accepted after it | soak, seed 910010, in both of two runs | open |
+| A restarted console's leftover, queued while the order stood, is not `before_installation` at a unit that was installed 32 s later | soak, seed 920003 | [fixed](bugs/backlog-passes-for-after-installation.md) |
+| Nor are commands that were stamped up to 7.7 s before an emptied unit's boot, and accepted after it | soak, seed 910010, in both of two runs | [fixed](bugs/backlog-passes-for-after-installation.md) |
 | After a power cut under a partition, fresh commands read `unknown` at 29 of 36 nodes, for up to 6 s after the order resumed | soak, seed 940002 | open |
 | A unit takes a report on a `repeat`, and a console that is fetching the log shows it as the receipt until it has the first try's | soak, seed 930008 | open |
 | A repeated `provision --rename` told the index of a later change of key | audit | seen once, and not since |

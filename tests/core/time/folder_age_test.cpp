@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "support/open_bug.h"
-
 namespace emberline {
 namespace {
 
@@ -51,9 +49,13 @@ TEST(FolderAge, ALeftoverThatLostTimeInAPowerCutIsStillOlder) {
 }
 
 // The order stood at 101 s when it came, and still when the unit was installed. Its stamp leads by 0.5 s.
-TEST(FolderAge, OpenBugSoIsOneThatCameWhileTheOrderStood) {
+TEST(FolderAge, SoIsOneThatCameWhileTheOrderStood) {
     const Entry entry{.stamp = time_at(153500ms), .waited_s = waited_unknown, .long_wait_s = 52};
-    expect_open_bug([&] { EXPECT_TRUE(FolderAge{time_at(101s)}.may_follow_submission(entry, {})); });
+    FolderAge age{time_at(101s)};
+    EXPECT_TRUE(age.may_follow_submission(entry, {}));
+    age.follow(std::array{era(2, 150s, 160s, true, 140s)});
+    EXPECT_TRUE(age.may_follow_submission(entry, {}));
+    EXPECT_FALSE(may_be_older(age, 153500ms, 0));
 }
 
 TEST(FolderAge, ButNotOneThatCameOnceTheOrderHadPassedTheInstallation) {
