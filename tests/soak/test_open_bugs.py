@@ -5,11 +5,13 @@ import sys
 
 import pytest
 
+OPEN = pytest.mark.xfail(strict=False, raises=AssertionError, reason="see journal/outside-check.md")
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="see journal/outside-check.md")
+
 @pytest.mark.parametrize("seed, rule", [
-    (940002, "unknown_without_cause"), (910010, "waiting_command_passes_for_new"),
-    (930008, "receipt_is_true, receipts_only_advance"),
+    (910010, "waiting_command_passes_for_new"),
+    pytest.param(940002, "unknown_without_cause", marks=OPEN),
+    pytest.param(930008, "receipt_is_true, receipts_only_advance", marks=OPEN),
 ])
 def test_the_rule_holds(emberline, repository, seed, rule):
     command = [sys.executable, "-m", "tests.soak", emberline, "--seed", str(seed)]
