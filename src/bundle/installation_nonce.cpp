@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <charconv>
+#include <fstream>
 #include <optional>
 
 #include "bundle/secrets.h"
@@ -54,20 +55,34 @@ void try_to_mark(const fs::path& folder, std::uint64_t number) {
     }
 }
 
-}  // namespace
-
-InstallationNonce installation_nonce(const fs::path& bundle, const fs::path& data) {
+std::uint64_t number_of_card(const fs::path& bundle, const fs::path& data) {
     const std::uint64_t birth = Random{Seed{birth_of_file(bundle)}}.next();
     if (const std::optional<std::uint64_t> kept = marked_in(data)) {
         try_to_mark(bundle, *kept ^ birth);
-        return static_cast<InstallationNonce>(*kept);
+        return *kept;
     }
     if (!marked_in(bundle)) {
         try_to_mark(bundle, fresh_number());
     }
     const std::uint64_t drawn = marked_in(bundle).value_or(0) ^ birth;
     try_to_mark(data, drawn);
-    return static_cast<InstallationNonce>(drawn);
+    return drawn;
+}
+
+// Zero if it has no serial.
+std::uint64_t number_of_board(const fs::path& serial) {
+    std::ifstream file{serial, std::ios::binary};
+    std::uint64_t number = 0;
+    for (char byte = 0; file.get(byte);) {
+        number = Random{Seed{number ^ static_cast<unsigned char>(byte)}}.next();
+    }
+    return number;
+}
+
+}  // namespace
+
+InstallationNonce installation_nonce(const fs::path& bundle, const fs::path& data, const fs::path& serial) {
+    return static_cast<InstallationNonce>(number_of_card(bundle, data) ^ number_of_board(serial));
 }
 
 }  // namespace emberline

@@ -100,7 +100,8 @@ std::vector<std::string> find_alarms(const NodeFacts& facts, const NodeStatus& s
     }
     for (const NodeId id : status.disputed) {
         alarms.push_back(fmt::format(
-            "The bundle of node {0} has been installed twice, so nothing that it reports counts as done. Run "
+            "The bundle of node {0} has been installed twice, or its card has changed boards, so nothing "
+            "that it reports counts as done. Run "
             "`emberline provision ROSTER --replace {0}`, and install the new bundle on the right unit.",
             static_cast<unsigned>(id)));
     }

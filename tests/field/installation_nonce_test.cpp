@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <fstream>
 #include <set>
 #include <thread>
 
@@ -39,6 +40,26 @@ TEST(InstallationNonce, CopiesOfAUsedBundleDiffer) {
         nonces.insert(installation_nonce(units / copy, emptied(units / "data")));
     }
     EXPECT_GE(nonces.size(), 3U) << "two may be the same by chance";
+}
+
+TEST(InstallationNonce, OneUsedCardHasANonceForEachBoard) {
+    const ScratchFolder card;
+    const fs::path bundle = emptied(card / "bundle");
+    const fs::path data = emptied(card / "data");
+    const auto nonce_on = [&](int board) {
+        std::ofstream{card / "serial"} << "10000000c0ffee" << board << '\0';
+        return installation_nonce(bundle, data, card / "serial");
+    };
+    const InstallationNonce first = nonce_on(10);
+    std::set nonces{installation_nonce(bundle, data, card / "no-serial")};
+    for (int board = 10; board < 30; ++board) {
+        nonces.insert(nonce_on(board));
+    }
+    EXPECT_EQ(nonces.size(), 21U);
+    for (const fs::path& lost : {data, bundle, data}) {
+        emptied(lost);
+        EXPECT_EQ(nonce_on(10), first);
+    }
 }
 
 }  // namespace
