@@ -18,11 +18,32 @@ These were weighed on paper.
 | keeping it | in the data folder alone, so that a wipe disputes the unit; beside the bundle alone, so that rewriting that does | in both. The bundle's is bound to its folder's birth, so a copy differs |
 | the state | the whole text | what it adds to the command's first bytes: "closed" after "close" takes about 3 bytes |
 
-The plan was that the nonce replaces the boot tag. But a copy of a whole used card has the same nonce, and release 2.0.0 found such twins by their boots. So the tag stays, for 2 bytes.
+The plan was that the nonce replaces the boot tag. But on a machine with no serial a copy of a whole used card has the same nonce, and release 2.0.0 found such twins by their boots. So the tag stays, for 2 bytes.
 Without the hold, such a copy's first "done" can stand for a few seconds before it turns `disputed`.
 
 A receipt grew by 33 bits, plus its state. A sheet with one outcome grew from 6 bytes to 18. A census report grew by 18 bits, less 11 if no command has named the unit.
 On 600 nodes the founding census ends within the warm-up, and in one run idle traffic afterwards was as before.
+
+## Copies of a used card
+
+At first the nonce came from the card alone. Two images of one used card that started with the field then confirmed the first command, which 2.0.0's hold had prevented.
+The story that should have shown it passed, because the simulator had begun to give every spare a nonce of its own.
+
+| option, weighed on paper | verdict |
+| --- | --- |
+| hold a boot's first "done" again | It costs nearly every command 3 s, and misses a twin that is cut off. |
+| a census of boots after every power cut | It needs no serial, but takes the air at each restart, and misses a twin that is off. It is the way left for PCs. |
+| bind the data folder's mark to its birth too | An image keeps births. A unit whose folders were only moved would be disputed. |
+| DMI's `product_uuid` | The kernel gives it mode 0400, and the service is not root. One start by hand as root would dispute the unit. |
+| a network address, or `/etc/machine-id` | The first may be random or unplugged, and the second is on the card. |
+| **the device tree's `serial-number`** | Chosen. It has mode 0444, and the bootloader sets it. |
+
+The serial is mixed in at each start and never saved. Nothing changes on the air or on disk, and the simulator's draws are as before.
+A node saves *which* identity it has introduced, so a copy introduces itself with no new code. `test_copied_cards.py` shows that on real processes, with a serial from a preloaded library. No real board was tried.
+
+**The price:** a card that is moved to a new board looks like a copy whose original is off. It is disputed until it gets a bundle from `--replace`. So is a unit whose bootloader changes its serial.
+
+**What remains:** machines with no serial, or all with the same one, keep the wrong first "done". So does one pair of boards in 65,536. And a copy whose original was never heard is nobody's twin yet.
 
 ## The wrong guess: four bytes are free
 
