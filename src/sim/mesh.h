@@ -13,7 +13,7 @@ namespace emberline {
 struct Spare {
     NodeId copy_of{};
     Point place;
-    bool is_copied_card = false;  // so it has the same installation nonce
+    bool is_copied_card = false;  // on machines with no serial, so it has the same installation nonce
 };
 
 // The id by which a Mesh knows MeshOptions::spares[spare]. Its field's own ids must be lower.

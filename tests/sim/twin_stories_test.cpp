@@ -205,7 +205,45 @@ TEST(TwinStory, DistantTwinsThatStartWithTheFieldNeverConfirmACommand) {
     EXPECT_EQ(receipt_of(mesh, close), ReceiptState::disputed);
 }
 
-// They have one nonce, so they show only once both have answered.
+// The card says that it has introduced itself, but the other board's serial gives it another nonce.
+void restart_with_a_copied_card(Mesh& mesh) {
+    for (const NodeId id : mesh.nodes()) {
+        mesh.crash(id);
+    }
+    mesh.boot_twin(twin, true);
+    for (const NodeId id : mesh.nodes()) {
+        mesh.boot(id);
+    }
+}
+
+TEST(TwinStory, NorDoesACopyOfAUsedCardOnABoardWithASerial) {
+    const NodeId gate = furthest_relay(false);
+    Mesh mesh{twin_field(), {.spares = {{gate, place_of(node(2))}}}};
+    mesh.run_for(3min);
+    restart_with_a_copied_card(mesh);
+    mesh.run_for(3min);
+    EXPECT_THAT(mesh.status(node(1)).disputed, ElementsAre(gate));
+    const Mesh::Label close = mesh.submit(node(1), Submission{.payload = {'c'}, .targets = {gate}});
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(twin).delivered == 1; }, 10s));
+    report(mesh, twin, 1, Outcome::done);
+    EXPECT_FALSE(mesh.run_until([&] { return receipt_of(mesh, close) == ReceiptState::done; }, 20s));
+    EXPECT_EQ(receipt_of(mesh, close), ReceiptState::disputed);
+}
+
+TEST(TwinStory, NorDoesItsOriginalAsSoonAsTheOrderResumes) {
+    const NodeId gate = node(24);
+    Mesh mesh{twin_field(), {.spares = {{gate, place_of(furthest_relay(false))}}}};
+    mesh.run_for(3min);
+    restart_with_a_copied_card(mesh);
+    const Mesh::Label close =
+        mesh.submit(node(1), Submission{.payload = {'c'}, .expiry = std::nullopt, .targets = {gate}});
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(gate).delivered == 1; }, 75s));
+    report(mesh, gate, 1, Outcome::done);
+    EXPECT_FALSE(mesh.run_until([&] { return receipt_of(mesh, close) == ReceiptState::done; }, 20s));
+    EXPECT_EQ(receipt_of(mesh, close), ReceiptState::disputed);
+}
+
+// On machines with no serial they have one nonce, so they show only once both have answered.
 TEST(TwinStory, OpenBugNorDoCopiesOfOneUsedCard) {
     const NodeId gate = furthest_relay(false);
     Mesh mesh{twin_field(), {.spares = {{gate, place_of(node(2)), true}}}};

@@ -51,6 +51,9 @@ bool Introduction::look(Instant now, Stamp mesh_time, const Outlook& outlook) {
     if (!outlook.identity) {
         return false;
     }
+    if (told_) {
+        disputes_.note(self_, *told_);  // so a card that has changed boards disputes itself at once
+    }
     disputes_.note(self_, *outlook.identity);
     if (flooded_) {
         // It is given a little less than its time, after which another may rightly take its place.
