@@ -39,11 +39,12 @@ The story that should have shown it passed, because the simulator had begun to g
 | **the device tree's `serial-number`** | Chosen. It has mode 0444, and the bootloader sets it. |
 
 The serial is mixed in at each start and never saved. Nothing changes on the air or on disk, and the simulator's draws are as before.
-A node saves *which* identity it has introduced, so a copy introduces itself with no new code. `test_copied_cards.py` shows that on real processes, with a serial from a preloaded library. No real board was tried.
+A node saves *which* identity it has introduced, so a copy introduced itself with no new code. That was too late: in one simulated run the original still confirmed a command sent 45 s after the power came back. So a node that finds another nonce in that record now disputes itself at once.
+`test_copied_cards.py` shows the cure on real processes, with a serial from a preloaded library. No real board was tried.
 
 **The price:** a card that is moved to a new board looks like a copy whose original is off. It is disputed until it gets a bundle from `--replace`. So is a unit whose bootloader changes its serial.
 
-**What remains:** machines with no serial, or all with the same one, keep the wrong first "done". So does one pair of boards in 65,536. And a copy whose original was never heard is nobody's twin yet.
+**What remains:** machines with no serial, or all with the same one, keep the wrong first "done". So does one pair of boards in 65,536. A card that was copied before its first introduction shows only once both units are heard.
 
 ## The wrong guess: four bytes are free
 
