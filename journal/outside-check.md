@@ -59,7 +59,7 @@ It allows one thing that it did not: a first try's own index, told with `repeat:
 
 ## The older scripts
 
-At 8d8b5795 all 16 reproductions hold, and 140 of the 175 older finds hold unchanged. Another 23 hold with the edit below, as do growth finds 4 to 9, four of them over TLS. Growth finds 1 to 3 are about speed, and are as open as before.
+These throwaway scripts each showed a bug of an earlier release, and are not in the repository. At 8d8b5795 all 16 reproductions hold, and 140 of the 175 older finds hold unchanged. Another 23 hold with the edit below, as do growth finds 4 to 9, four of them over TLS. Growth finds 1 to 3 are about speed, and are as open as before.
 
 | scripts | what stopped them | with that edited | test |
 | --- | --- | --- | --- |
