@@ -20,7 +20,7 @@ Merging the two was not tried: the audit runs at four times real time, and the s
 | A restarted console's leftover, queued while the order stood, is not `before_installation` at a unit that was installed 32 s later | soak, seed 920003 | [fixed](bugs/backlog-passes-for-after-installation.md) |
 | Nor are commands that were stamped up to 7.7 s before an emptied unit's boot, and accepted after it | soak, seed 910010, in both of two runs | [fixed](bugs/backlog-passes-for-after-installation.md) |
 | After a power cut under a partition, fresh commands read `unknown` at 29 of 36 nodes, for up to 6 s after the order resumed | soak, seed 940002 | open |
-| A unit takes a report on a `repeat`, and a console that is fetching the log shows it as the receipt until it has the first try's | soak, seed 930008 | open |
+| A unit takes a report on a `repeat`, and a console that is fetching the log shows it as the receipt until it has the first try's | soak, seed 930008 | fixed: the unit refuses it, and nothing changes on air |
 | A repeated `provision --rename` told the index of a later change of key | audit | seen once, and not since |
 
 ## The runs
@@ -43,7 +43,7 @@ The script crashed on this release's answers. Its load and faults are as they we
 | --- | --- |
 | The reference clock is a lone console's `mesh_time`, not a lone relay's `pause.for_s` | That had become the machine's time, so sound ages looked too small |
 | `unproven` counts as `applies` between nodes. New: `applies` must be authenticated | The verdict differs by node |
-| A `repeat` is no second delivery, overrides nothing, and is in no filtered read. New: each needs a change of disk, and the true first try | The log judges retries |
+| A `repeat` is no second delivery, overrides nothing, and is in no filtered read. New: each needs a change of disk, and the true first try. A report on one must be refused, where any target's had to be taken | The log judges retries |
 | Other bytes under a key are judged as a command of their own | `key_reused` is gone |
 | A receipt that comes before its index is judged by the command's entry | A console may know it first |
 | A row's battery may be older than its state, if its ages do not say otherwise | A receipt carries the state alone |
