@@ -92,40 +92,48 @@ std::optional<std::string> RetryingClients::find_fault(std::vector<NodeId> nodes
         }
     });
     for (const Command& command : commands_) {
-        const Submission& submission = command.submission;
-        const TryTag tag = tag_of(submission, command.home, 0);
-        std::optional<LogIndex> first;
-        bool may_be_cancelled = false;
-        for (const Entry& entry : log) {
-            may_be_cancelled =
-                may_be_cancelled || std::ranges::count(entry.overtaken, mark_of(tag, submission.payload)) > 0;
-            const std::optional<TryTag> its = try_tag_of(entry);
-            if (!its || !have_same_hash(*its, tag) || entry.verdict == Verdict::forged) {
-                continue;
-            }
-            const bool is_repeat = entry.verdict == Verdict::repeat;
-            has_seen_repeat_ = has_seen_repeat_ || is_repeat;
-            if (entry.repeat_of != first || (is_repeat && !first && !may_be_cancelled)) {
-                return fmt::format("key {} first counts at {}, and entry {} is {} a repeat of {}",
-                                   submission.retry_key, first.value_or(0), entry.index,
-                                   is_repeat ? "called" : "not", entry.repeat_of.value_or(0));
-            }
-            first = is_repeat ? first : entry.index;
+        if (auto fault = find_fault_of(command, log, nodes)) {
+            return fault;
         }
-        for (const auto& [label, logged] : command.tries) {
-            const CommandState state = mesh_.submitted().at(label).progress.state;
-            if (first && *first <= logged && state > CommandState::accepted &&
-                state != CommandState::in_doubt) {
-                return fmt::format("key {} counts at {}, and a later try was denied", submission.retry_key,
-                                   *first);
-            }
+    }
+    return std::nullopt;
+}
+
+std::optional<std::string> RetryingClients::find_fault_of(const Command& command,
+                                                          const std::vector<Entry>& log,
+                                                          const std::vector<NodeId>& nodes) {
+    const Submission& submission = command.submission;
+    const TryTag tag = tag_of(submission, command.home, 0);
+    std::optional<LogIndex> first;
+    bool may_be_cancelled = false;
+    for (const Entry& entry : log) {
+        may_be_cancelled =
+            may_be_cancelled || std::ranges::count(entry.overtaken, mark_of(tag, submission.payload)) > 0;
+        const std::optional<TryTag> its = try_tag_of(entry);
+        if (!its || !have_same_hash(*its, tag) || entry.verdict == Verdict::forged) {
+            continue;
         }
-        std::set<LogIndex> told = indexes_told(command, nodes);
-        told.erase(told.upper_bound(log.size()), told.end());
-        if (!told.empty() && told != std::set{first.value_or(0)}) {
-            return fmt::format("key {} counts at {}, and its consoles say {}", submission.retry_key,
-                               first.value_or(0), fmt::join(told, " and "));
+        const bool is_repeat = entry.verdict == Verdict::repeat;
+        has_seen_repeat_ = has_seen_repeat_ || is_repeat;
+        if (entry.repeat_of != first || (is_repeat && !first && !may_be_cancelled)) {
+            return fmt::format("key {} first counts at {}, and entry {} is {} a repeat of {}",
+                               submission.retry_key, first.value_or(0), entry.index,
+                               is_repeat ? "called" : "not", entry.repeat_of.value_or(0));
         }
+        first = is_repeat ? first : entry.index;
+    }
+    for (const auto& [label, logged] : command.tries) {
+        const CommandState state = mesh_.submitted().at(label).progress.state;
+        if (first && *first <= logged && state > CommandState::accepted && state != CommandState::in_doubt) {
+            return fmt::format("key {} counts at {}, and a later try was denied", submission.retry_key,
+                               *first);
+        }
+    }
+    std::set<LogIndex> told = indexes_told(command, nodes);
+    told.erase(told.upper_bound(log.size()), told.end());
+    if (!told.empty() && told != std::set{first.value_or(0)}) {
+        return fmt::format("key {} counts at {}, and its consoles say {}", submission.retry_key,
+                           first.value_or(0), fmt::join(told, " and "));
     }
     return std::nullopt;
 }

@@ -28,6 +28,9 @@ private:
     };
 
     void submit(Command& command, NodeId console);
+    [[nodiscard]] std::optional<std::string> find_fault_of(const Command& command,
+                                                           const std::vector<Entry>& log,
+                                                           const std::vector<NodeId>& nodes);
     // The indexes that the consoles of its tries give it.
     [[nodiscard]] std::set<LogIndex> indexes_told(const Command& command, const std::vector<NodeId>& nodes);
 

@@ -1,4 +1,6 @@
 // The relays' cards have lost what a console leapt over, so the messages that it kept are the only copy.
+#include <gtest/gtest.h>
+
 #include "core/replica/order/salvage.h"
 #include "core/support/log_rig.h"
 

@@ -8,7 +8,7 @@ namespace emberline {
 namespace {
 
 constexpr NodeId console{200};
-constexpr TargetReceipt receipt{7, 1, TargetReceipt::Word::failed, InstallationNonce{5}, BootTag{99}};
+const TargetReceipt receipt{7, 1, TargetReceipt::Word::failed, InstallationNonce{5}, BootTag{99}};
 constexpr std::uint8_t further = 40;
 constexpr std::uint8_t nearer = 12;
 
