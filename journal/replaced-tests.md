@@ -2,7 +2,7 @@
 
 **Problem.** Ending the known wrong answers of 2.0.0 deleted whole mechanisms, and their tests with them. A replaced test must be as strict, and its author is a poor judge of that.
 
-**Method.** Every test name of `5216e1dd` was looked for in `657159a4`: 226 of 1,949 were gone. Every changed or deleted test was then read beside its old form, as were the simulator's checkers and the later move of the [limits](limits-over-seeds.md). `tests/audit` and `tests/soak` were left out. The list of names found little. The easings were in tests that kept their names, and one was in a fixture's default.
+**Method.** Every test name of `5216e1dd` was looked for in `657159a4`: 226 of 1,949 were gone. Every changed or deleted test was then read beside its old form, as were the simulator's checkers and the later move of the [limits](limits-over-seeds.md). [Later changes](#later-changes) were read up to `b449e08d`, and not run. Of `tests/audit` and `tests/soak`, only those changes and the soak's three looser rules were read. The list of names found little. The easings were in tests that kept their names, and one was in a fixture's default.
 
 ## The 31 expected failures that had a cure
 
@@ -14,7 +14,7 @@
 | `Retry.OpenBugAnExpiredCommandStaysSo…` | `ATicketAnswersForItsOwnTry…` | restated: the ticket stays `expired`, but **the retry on another disk is still sent** |
 | `Retry.OpenBugTheKeyOfALongFirstTry…` | `AnythingElseUnderAKeyIsAnotherCommand` | restated: other content is sent, and not refused |
 | `RetryAfterBacklog.OpenBugANewKeyIsSent…` | `ListsTellAFullQueuesKeysFromNewOnes`, `TheListsOutlastARestart` | as strict |
-| `TwinStory.OpenBugATwinThatIsCutOff…` | the same, passing | demands `disputed`, but only of two installations, and not of a copied card |
+| `TwinStory.OpenBugATwinThatIsCutOff…` | the same, passing | demands `disputed`, but only of two installations. A copied card is one only on a board with another serial |
 | `TwinStory.OpenBugSoDoesOneThatIsFarBehind` | the same, passing | likewise |
 | `TwinStory.OpenBugSoDoesOneWhoseReceiptIsLost` | the same, passing | likewise |
 | `ZoneStory.OpenBugAConsoleRefusesAName…` | `StaleConsoleStory.ACommandByANameThatHasMoved…` | restated: `overridden`, and not refused |
@@ -61,7 +61,7 @@ The original file of these eight scenes was also run against `657159a4`, with a 
 
 | test | what it had lost | result |
 | --- | --- | --- |
-| `TwinStory.DistantTwinsThatStartWithTheField…` | A spare now gets a nonce of its own, so the twin was no longer a copy. | **fails**: `OpenBugNorDoCopiesOfOneUsedCard` |
+| `TwinStory.DistantTwinsThatStartWithTheField…` | A spare now gets a nonce of its own, so the twin was no longer a copy. | **fails** with no serials: `OpenBugNorDoCopiesOfOneUsedCard`. Passes with them: `NorDoesACopyOfAUsedCardOnABoardWithASerial` |
 | `TwinStory.TwinsThatStandFarApart…` | the same | passes: `NorCanCopiesOfOneCard` |
 | `RetryAfterBacklog.ListsTell…` | that the urgent command goes first | **fails**: `OpenBugTheUrgentCommandDoesNotWaitForItsLists` |
 | `RetryProperty` | first tries, and that no try is denied once an earlier one is in the log | passes 50,000 stories |
@@ -76,15 +76,40 @@ Three changes of timing or seed were let stand. `GivenUpRevocation` waits up to 
 
 Each of the four rules on strays was removed, and a test failed. So it did for three rules whose stories moved to the table, on seed 1 alone.
 
+## Later changes
+
+*Rightly corrected* means that the old check demanded what the manual does not promise.
+
+| change | verdict |
+| --- | --- |
+| `RosterCheck`: an urgent retry that made no entry has its first try's place, at the console that made the entry (seeds 41000180, 41001493, 41001580) | rightly corrected: a retry leaves older commands alone |
+| `RosterCheck`: the sender of a `repeat` with no `repeat_of` is told `overridden` (42100076, 42100127) | rightly corrected: it still demands one verdict, the manual's |
+| `RosterCheck`: a command that was given up before the urgent one, and sent anew, is not older (42500130) | right in aim, but **weaker**: it asks that a retry exists, and not that the retry made the entry. An `in_doubt` try that itself went out late would pass once it had been retried |
+| `Retry.OpenBugAKeyOfTheSecondRelease…`, now in `RetryAfterUpgrade` | as strict, and it also checks the index and the acts. The rig sets `former_through` by hand, and `test_former_keys.py` covers the wiring. A start at the present has an expected failure |
+| `FolderAge.OpenBugSoIsOne…`, two new stories on ages, and soak seed 910010 | as strict: the same figures, and they must now pass |
+| copied cards (`c6f39bba`, `c3098875`) | as strict: tests were only added, and the expected failure is unchanged |
+| `RevocationStory.AConsoleAndAVoterLeave…`: the revoked console may reach what node 1 had delivered as it changed key | rightly corrected, though it allows more. On seed 5 it went from 107 to 108, of 109, when only the other revoked unit had the old key. Any later entry still fails the story. It does not check who sent the entry, so a sound node that served an old one would now pass |
+| `CatchUpStory.OneNodeRefills…` has a recorded miss | **weaker**: 37.38 entries a second pass, for a promise of 40. Seed 1, which 2.0.0 played, and the median must still keep it |
+| `Zone.ACommandThatCannotLeaveOutAll…` goes out, and is not cancelled | rightly corrected: it had demanded the bug. It checks the mark, and not that a new member then overrides the command |
+| `VerdictStory.ARevokedConsolesForgedTry…` is two stories | restated: the emptied console says `in_doubt` and then `forged`, and not `expired`. The retry elsewhere no longer follows an emptied disk |
+| soak: a live command may read `unknown` | **weaker**, as the promise is. It needs a cause and no age, and `expired` still fails. The excuse of a power cut never ends for a command from before it |
+| soak: `before_installation` may be true of a new command | **weaker**: for each cut, by the time off and by 2 s or an eighth of the folder's age, whichever is more. An old command still may not pass for new |
+| soak: a relay may refuse `target=` another unit | **weaker**: it accepts the loss of a read that 2.0.0 answered. Only a span with a zone's command is excused, but any 400 passes there |
+| soak: a unit must refuse a report on a `repeat` | rightly corrected. But seed 930008 may still fail at `b449e08d`, though its bug is fixed |
+| soak: a `cancelled` receipt with no index is matched with no entry | rightly corrected: the entry may be a later try's |
+| audit: a first try's own index, told with `repeat: null`, may give way | as the manual says, and mostly narrower than at `657159a4`. **Weaker** than in 2.0.0, where an index was final. The excuse does not ask that the console is fetching, or that it ever corrects the index |
+| audit and soak: two unknown ages no longer tie a battery to its state | rightly corrected |
+
 ## What is weaker than in 2.0.0
 
-- **Copies of one used card can confirm a command** before it turns `disputed`. The 3 s hold prevented that.
+- **Copies of one used card can confirm a command** before it turns `disputed`, on machines with no distinct serials. The 3 s hold prevented that.
 - **An urgent command waits for the keys that it cancels.** On 25 nodes and one seed it was accepted after 2.0 s behind none or 100, 2.7 s behind 900, and 9.1 s behind 8,000.
-- **A key of 2.0.0 can double a command** that is retried after the upgrade, on a disk that has yet to read the log. That release searched first.
+- **A key of 2.0.0 can double a command** that is retried after the upgrade, on a new disk that started at the present, which that release refused to do. Any other disk now waits for its log.
 - A gate that knows no ages has lost `last_leap`. `Gate.NorIfItsConsoleMadeMeshTimeLeap` now gives it ages, so nothing shows that a stale "open" spares a newer "close" across a step without them.
 - A key that is used again for other content is no longer refused.
 - A replaced console reads along until `revoke` changes the key, and a second `--replace` no longer ends a spare that the register has forgotten.
 - A relay refuses more reads that filter by another unit.
 - A mesh of 1.0.0 needs all its new bundles before it starts, and cannot get them under load.
 - A receipt's notice may take 18 bytes, and not 6.
+- A live command can read `unknown`, and a new one `before_installation`, where the soak's earlier rules allowed neither.
 - The limits' values are unchanged, but one seed of the long line takes 12 s where 2.0.0 took 4 s at most. A miss may also grow by its margin unnoticed, and one of `inf` without bound.
