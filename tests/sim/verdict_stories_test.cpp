@@ -207,6 +207,8 @@ TEST_F(VerdictStory, ARevokedConsolesForgedTryDoesNotStopItsRetryElsewhere) {
     }
     mesh.run_for(30s);
     ASSERT_THAT(verdicts_after_order(gate, node(2)), ElementsAre(Verdict::forged));
+    EXPECT_EQ(progress_of(label).state, CommandState::accepted);
+    EXPECT_EQ(progress_of(label).verdict, Verdict::forged);
     EXPECT_FALSE(outcome_of(mesh.submit(node(1), open)).is_repeat);
     EXPECT_THAT(verdicts_after_order(gate, node(1)), ElementsAre(Verdict::applies));
 }
