@@ -152,6 +152,7 @@ Older topics say *parcel* for message, *piece* for fragment, *mark* for watermar
 | [Tests for the bugs that stay open](open-bug-tests.md) | Each states the promise, and must fail. |
 | [Limits are judged over seeds](limits-over-seeds.md) | One table, played on eight seeds. That showed misses which one seed had hidden. |
 | [A second reading of the replaced tests](replaced-tests.md) | The easings were in tests that kept their names. Two failed once restored. |
+| [What the cures cost](cost-of-the-cures.md) | An incident is 5% dearer and a tenth slower than in 2.0.0. Of 42, those over cost went from 10 to 19. |
 
 ## The code
 
