@@ -86,7 +86,7 @@ Each of the four rules on strays was removed, and a test failed. So it did for t
 | `RosterCheck`: the sender of a `repeat` with no `repeat_of` is told `overridden` (42100076, 42100127) | rightly corrected: it still demands one verdict, the manual's |
 | `RosterCheck`: a command that was given up before the urgent one, and sent anew, is not older (42500130) | right in aim, but **weaker**: it asks that a retry exists, and not that the retry made the entry. An `in_doubt` try that itself went out late would pass once it had been retried |
 | `Retry.OpenBugAKeyOfTheSecondRelease…`, now in `RetryAfterUpgrade` | as strict, and it also checks the index and the acts. The rig sets `former_through` by hand, and `test_former_keys.py` covers the wiring. A start at the present has an expected failure |
-| `FolderAge.OpenBugSoIsOne…`, two new stories on ages, and soak seed 910010 | as strict: the same figures, and they must now pass |
+| `FolderAge.OpenBugSoIsOne…`, and two new stories on ages | as strict: the same figures, and they must now pass. They took the place of soak seed 910010 after this reading |
 | copied cards (`c6f39bba`, `c3098875`) | as strict: tests were only added, and the expected failure is unchanged |
 | `RevocationStory.AConsoleAndAVoterLeave…`: the revoked console may reach what node 1 had delivered as it changed key | rightly corrected, though it allows more. On seed 5 it went from 107 to 108, of 109, when only the other revoked unit had the old key. Any later entry still fails the story. It does not check who sent the entry, so a sound node that served an old one would now pass |
 | `CatchUpStory.OneNodeRefills…` has a recorded miss | **weaker**: 37.38 entries a second pass, for a promise of 40. Seed 1, which 2.0.0 played, and the median must still keep it |
@@ -95,7 +95,7 @@ Each of the four rules on strays was removed, and a test failed. So it did for t
 | soak: a live command may read `unknown` | **weaker**, as the promise is. It needs a cause and no age, and `expired` still fails. The excuse of a power cut never ends for a command from before it |
 | soak: `before_installation` may be true of a new command | **weaker**: for each cut, by the time off and by 2 s or an eighth of the folder's age, whichever is more. An old command still may not pass for new |
 | soak: a relay may refuse `target=` another unit | **weaker**: it accepts the loss of a read that 2.0.0 answered. Only a span with a zone's command is excused, but any 400 passes there |
-| soak: a unit must refuse a report on a `repeat` | rightly corrected. But seed 930008 may still fail at `b449e08d`, though its bug is fixed |
+| soak: a unit must refuse a report on a `repeat` | rightly corrected. A test in `test_repeats.py` took the place of seed 930008 after this reading |
 | soak: a `cancelled` receipt with no index is matched with no entry | rightly corrected: the entry may be a later try's |
 | audit: a first try's own index, told with `repeat: null`, may give way | as the manual says, and mostly narrower than at `657159a4`. **Weaker** than in 2.0.0, where an index was final. The excuse does not ask that the console is fetching, or that it ever corrects the index |
 | audit and soak: two unknown ages no longer tie a battery to its state | rightly corrected |

@@ -40,7 +40,7 @@ bool has_names_of(const EntryFilter& filter, const Entry& entry) {
 bool EntryFilter::matches(const Entry& entry, const NodeRoster& roster) const {
     // A repeat has no links, so a search could not find it either.
     const bool is_filtering = unit || !zone.empty() || !subject.empty();
-    return !(is_filtering && entry.verdict == Verdict::repeat) && (!unit || roster.is_target(entry, *unit)) &&
+    return (!is_filtering || entry.verdict != Verdict::repeat) && (!unit || roster.is_target(entry, *unit)) &&
            has_names_of(*this, entry);
 }
 
