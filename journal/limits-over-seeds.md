@@ -47,3 +47,15 @@ The second still fails: its median is 5.09 s after that commit, 5.15 s before, a
 That commit's redraw also took away the missing receipt, and a stall of 2.2 s on seed 1 of the refill, so those rows have no miss.
 
 Four overloaded fields record `inf`: their p99 lies beyond the end of the run. Those rows show a cure, but no worsening.
+
+## A record that was too kind
+
+The catch-up after a short cut at the peak was recorded with a worst of 14.0 s. Later fixes to commands and receipts made seed 1 take 22.7 s, past its margin. Seeds 9 to 32 were then played on both builds:
+
+| build | over that margin of 17 s | worst |
+| --- | --- | --- |
+| the one that was recorded | 5 of 24 | 26.2 s |
+| the later one | 3 of 24 | 28.0 s |
+
+So eight seeds had missed the tail, and the row was recorded again. Two more misses were recorded then. One node refills 37 entries a second on one seed, against 40.
+And three commands a second take 5.09 s in the median, against a limit of 5 and 4.95 s in 2.0.0.
