@@ -5,11 +5,16 @@ import sys
 
 import pytest
 
+OPEN = pytest.mark.xfail(strict=False, raises=AssertionError, reason="see journal/outside-check.md")
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="see journal/outside-check.md")
-def test_no_expiry_is_unknown_once_a_split_field_has_resumed(emberline, repository):
-    command = [sys.executable, "-m", "tests.soak", emberline, "--seed", "940002"]
+
+@pytest.mark.parametrize("seed, rule", [
+    (910010, "waiting_command_passes_for_new"),
+    pytest.param(940002, "unknown_without_cause", marks=OPEN),
+])
+def test_the_rule_holds(emberline, repository, seed, rule):
+    command = [sys.executable, "-m", "tests.soak", emberline, "--seed", str(seed)]
     result = subprocess.run(command, cwd=repository, capture_output=True, text=True)
-    if result.returncode and not result.stdout.endswith("BROKEN: unknown_without_cause\n"):
+    if "HELD:" not in result.stdout and "BROKEN:" not in result.stdout:
         pytest.fail(result.stdout + result.stderr)
-    assert result.returncode == 0, result.stdout
+    assert rule not in result.stdout, result.stdout
