@@ -20,3 +20,6 @@ since its last turn that cannot have waited. A freshness is never judged on a re
 
 **A fifth cause** showed once ages had a lower bound. The audit found one that was 4.7 s too large, since the new medium had run below its speed while a node was frozen. Each turn now says how long its medium has run, on both clocks.
 Only the time before that still counts at full speed, so a node that sleeps through two slow media can still be ahead. `test_slower_medium.py` has the case.
+
+**Still open.** On a loaded machine the small audit then saw mesh time gain 1.8 s at a restart of the medium, and least ages 0.8 s too large. The likely cause is a node that counts the old medium's lag at full speed.
+That test counts a breach of this one promise as an expected failure until the port stops guessing.

@@ -170,6 +170,11 @@ TEST(Swarm, OpenBugNoOlderCommandFollowsAnUrgentOneFromALostDisk) {
     expect_open_bug([&] { EXPECT_THAT(result.failures, IsEmpty()); });
 }
 
+TEST(Swarm, OpenBugTheOrderResumesOnceEveryFaultHasHealed) {
+    const SwarmResult result = run_swarm({.first_seed = 53'018'154, .seeds = 1, .threads = 1});
+    expect_open_bug([&] { EXPECT_THAT(result.failures, IsEmpty()); });
+}
+
 TEST(Swarm, AFixedBatchFindsNothingAndReachesEveryRareBranch) {
     const SwarmResult result = run_swarm({.seeds = 200, .threads = 2});
     EXPECT_THAT(result.failures, IsEmpty())
