@@ -10,7 +10,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     FuzzedDataProvider input{data, size};
     const NodeConfig config{
         .id = NodeId{1}, .role = input.ConsumeBool() ? Role::console : Role::relay, .nodes_at_founding = 9};
-    const TransportStatus radio{.neighbours = input.ConsumeIntegralInRange<std::size_t>(0, 48),
+    TransportStatus radio{.neighbours = input.ConsumeIntegralInRange<std::size_t>(0, 48),
                                 .forwarder = input.ConsumeBool()};
     GossipStore gossip;
     Census census{{config, gossip, [] { return UnitReport{}; }, [&](Instant) { return radio; }}, Seed{1}};
