@@ -11,7 +11,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     const NodeConfig config{
         .id = NodeId{1}, .role = input.ConsumeBool() ? Role::console : Role::relay, .nodes_at_founding = 9};
     TransportStatus radio{.neighbours = input.ConsumeIntegralInRange<std::size_t>(0, 48),
-                                .forwarder = input.ConsumeBool()};
+                          .forwarder = input.ConsumeBool()};
     GossipStore gossip;
     Census census{{config, gossip, [] { return UnitReport{}; }, [&](Instant) { return radio; }}, Seed{1}};
     for (Stamp time = 1; input.remaining_bytes() > 0; time += input.ConsumeIntegral<std::uint8_t>()) {
