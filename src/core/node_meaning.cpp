@@ -165,6 +165,9 @@ void Node::Parts::on_entry(LogIndex index, const StoredEntry& entry) {
     if (!is_stamped_here && !is_in_prefix && may_follow_another(config_)) {
         return;  // it may be the replaced unit's, and must answer no retry until that is known
     }
+    if (!is_stamped_here && is_in_prefix) {
+        console_->on_unbooked_entry(index, entry);
+    }
     const bool awaits_records = !roster_.watch().knows_all_through(index) && is_stamped_here;
     if (verifier_.needs_check(index, is_stamped_here) || awaits_records) {
         own_unchecked_[index] = entry;

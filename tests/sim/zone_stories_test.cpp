@@ -1,4 +1,7 @@
 // Names and zones change while the mesh runs.
+#include <fmt/format.h>
+
+#include "core/service/console/tagging.h"
 #include "sim/zone_story.h"
 
 namespace emberline {
@@ -327,6 +330,43 @@ TEST_F(ZoneStory, AConsoleAnswersARetryWhateverHasChangedSince) {
         EXPECT_TRUE(sender.submit(now, close).repeated);
         EXPECT_TRUE(sender.submit(now, to_zone).repeated);
     });
+}
+
+// The second try must be ordered after the first, and sent before its console has that. So the gap is swept.
+TEST_F(ZoneStory, OfTwoLongTriesThatCrossARenameNeitherReadsUnknown) {
+    NodeId named = node(3);
+    NodeId other = gate;
+    for (int round = 0; round < 16; ++round) {
+        // Too long for a signature, so each try has a MAC for its own target alone.
+        Submission close{.payload = Bytes(180, ++sent),
+                         .retry_key = fmt::format("9f1c2d3e-aaaa-4bbb-8ccc-{:012}", round),
+                         .expiry = std::nullopt,
+                         .targets = {named},
+                         .by_name = true,
+                         .names_typed = hash_of_names("east-gate")};
+        mesh.cut(FaultKind::partition, {console});
+        restart(console);
+        const Mesh::Submitted& first = mesh.submitted().at(mesh.submit(console, close));
+        std::swap(named, other);
+        std::vector<UnitLabel> labels{{named, "east-gate", {}}, {other, "", {}}};
+        std::ranges::sort(labels, {}, &UnitLabel::id);
+        relabel(labels);
+        mesh.heal();
+        ASSERT_TRUE(mesh.run_until([&] { return first.progress.state != CommandState::queued; }, 60s));
+        mesh.run_for(round * 25ms);
+        close.targets = {named};
+        mesh.submit(other_console, close);
+        mesh.run_for(20s);
+    }
+    std::vector<Verdict> verdicts;
+    for (LogIndex index = 1; index <= mesh.status(gate).delivered; ++index) {
+        if (const Entry entry = entry_at(gate, index).value(); entry.by_name) {
+            verdicts.push_back(entry.verdict);
+        }
+    }
+    EXPECT_EQ(std::ranges::count(verdicts, Verdict::unknown), 0);
+    EXPECT_GT(std::ranges::count(verdicts, Verdict::repeat), 0);
+    EXPECT_EQ(std::ssize(verdicts) - std::ranges::count(verdicts, Verdict::repeat), 16);
 }
 
 }  // namespace

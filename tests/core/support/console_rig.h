@@ -92,6 +92,9 @@ public:
         log.tip.index = std::max(log.tip.index, index);
         writes->put_entry(index, encode_stored(entry));
         if (entry.console == config.id) {
+            if (console->book().find_stamped(entry.stamp).empty()) {
+                console->on_unbooked_entry(index, entry);
+            }
             console->on_own_entry(index, entry);
         }
         queue().on_log_changed();

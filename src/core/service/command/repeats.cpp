@@ -25,7 +25,8 @@ bool have_same_words(const Entry& one, const Entry& other) {
 }
 
 // Two tries differ in their targets if one was overtaken, or a name has moved in between.
-Kind as_try_of(const Entry& later, const TryTag& tag, const Entry& first) {
+Kind as_try_of(const Entry& later, const TryTag& tag, const Entry& first,
+               const Repeats::NameJudge& has_stale_name) {
     const std::optional<TryTag> first_tag = try_tag_of(first);
     if (!first_tag || !have_same_hash(*first_tag, tag) || !have_same_words(first, later) ||
         (tag.demands_proof && first.proof.kind == ProofKind::none)) {
@@ -39,7 +40,9 @@ Kind as_try_of(const Entry& later, const TryTag& tag, const Entry& first) {
         if (!first.by_name || !later.by_name || first.roster_number == later.roster_number) {
             return Kind::none;
         }
-        return tag.is_checked ? Kind::unknown : Kind::logged;
+        // If a name has truly moved between the two, one of them has missed that.
+        return !tag.is_checked || has_stale_name(first) || has_stale_name(later) ? Kind::logged
+                                                                                 : Kind::unknown;
     }
     return first_tag->is_remainder || later.by_name || (!tag.is_short && !first_tag->is_short) ? Kind::logged
                                                                                                : Kind::none;
@@ -119,8 +122,9 @@ EarlierTry Repeats::before_sending(Entry entry) const {
 }
 
 EarlierTry Repeats::first_of(const Entry& entry, const TryTag& tag) const {
-    return search(mark_of(shortened(tag), entry.payload), entry.index,
-                  [&](const Entry& first) { return if_sound(first, as_try_of(entry, tag, first)); });
+    return search(mark_of(shortened(tag), entry.payload), entry.index, [&](const Entry& first) {
+        return if_sound(first, as_try_of(entry, tag, first, has_stale_name_));
+    });
 }
 
 // What is left of a command goes after the urgent entry that named it, and must not be taken for its retry.

@@ -31,10 +31,14 @@ public:
     using Reader = std::function<std::optional<StoredEntry>(LogIndex)>;
     // Nothing while another entry of its pack is missing.
     using ProofJudge = std::function<std::optional<ProofCheck>(const Entry&)>;
+    // Whether a unit that the entry names had lost that name, or its place, by then. False if that is not
+    // known.
+    using NameJudge = std::function<bool(const Entry&)>;
 
     Repeats(const LogState& log, Reader read, TryIndex index);
 
     void judge_proofs_with(ProofJudge judge) { judge_proof_ = std::move(judge); }
+    void judge_names_with(NameJudge judge) { has_stale_name_ = std::move(judge); }
     // Takes each entry in order. False if it cannot judge this one yet.
     [[nodiscard]] bool judge_next(const Entry& entry, StoredEntry& stored);
     // Notes in `stored` whether it is a repeat. Alone, it is for an entry that lost that note to damage.
@@ -56,6 +60,7 @@ private:
     const LogState& log_;
     Reader read_;
     ProofJudge judge_proof_ = [](const Entry&) { return Finding::unproven; };
+    NameJudge has_stale_name_ = [](const Entry&) { return false; };
     TryIndex index_;
 };
 

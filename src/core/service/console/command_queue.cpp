@@ -8,6 +8,7 @@
 
 #include "core/base/deadline.h"
 #include "core/service/command/command_body.h"
+#include "core/service/console/former_tags.h"
 #include "core/service/console/tagging.h"
 
 namespace emberline {
@@ -35,6 +36,7 @@ CommandQueue::CommandQueue(Context context, const Recovered& recovered, Prover p
       tries_(context.tries),
       writes_(context.writes),
       place_(std::move(context.place)),
+      pace_(pace),
       admissions_(recovered.records, recovered.damaged || book_.has_lost_records(), log_, context.writes),
       line_(pace),
       packer_(prover, pace, line_) {
@@ -113,7 +115,7 @@ void CommandQueue::give_up(BookedCommand& command, CommandState ending) {
     dequeue(command);
     // A leftover gets here only from a disk that knows all that it has sent.
     const bool is_sure = is_in_no_log(command) || (!command.submitted && knows_all_tries(command));
-    if (!is_first_try(command) && (!is_sure || earlier.index > 0)) {
+    if (!is_first_try(command) && (!is_sure || earlier.index > 0 || hidden_former_try(command) > 0)) {
         ending = CommandState::in_doubt;
         may_have_doubts_ = true;
     } else if (!is_first_try(command) || !command.submitted) {
@@ -257,7 +259,7 @@ void CommandQueue::settle_doubts() {
         if (earlier.kind == EarlierTry::Kind::not_yet ||
             (command.submitted && !admissions_.has_read_log_since(command.taken))) {
             may_have_doubts_ = true;
-        } else if (earlier.index == 0 && is_in_no_log(command)) {
+        } else if (earlier.index == 0 && is_in_no_log(command) && hidden_former_try(command) == 0) {
             book_.set_state(command, CommandState::unsent);
         }
     }
@@ -409,6 +411,23 @@ bool CommandQueue::awaits_former_entries(const BookedCommand& command) const {
                            tries_.former_try(command).kind == EarlierTry::Kind::not_yet);
 }
 
+LogIndex CommandQueue::hidden_former_try(const BookedCommand& command) const {
+    return tries_.hidden_former_try(command, admissions_.knows_own_skipped());
+}
+
+// Entries that were given up are no younger than the first that was kept.
+bool CommandQueue::may_double_former_try(Instant now, const BookedCommand& command) const {
+    const LogIndex hidden = hidden_former_try(command);
+    if (hidden == 0) {
+        return false;
+    }
+    const LogIndex index = std::max(hidden, log_.state.base.index + 1);
+    const std::optional<StoredEntry> stored =
+        index <= log_.state.judged.index ? log_.read(index) : std::nullopt;
+    return !stored || now - log_.submitted_by({.index = index, .stamp = stored->stamp}) <
+                          pace_.on_clock(former_keys_last);
+}
+
 // A command may pass one that is held, but a target gets its commands in their order.
 BookedCommand* CommandQueue::next() const {
     if (!admissions_.is_admitted() || halted_ || writes_.is_failing()) {
@@ -448,6 +467,10 @@ std::optional<Entry> CommandQueue::entry_to_send(Instant now, BookedCommand& com
         const EarlierTry earlier =
             has_key(command) || copy_may_send ? tries_.earlier_try(command) : EarlierTry{};
         if (settle_by(earlier, command)) {
+            return std::nullopt;
+        }
+        if (may_double_former_try(now, command)) {
+            give_up(command, CommandState::in_doubt);
             return std::nullopt;
         }
         TryTag tag = tries_.tag_of(command);

@@ -81,6 +81,8 @@ private:
     void send_again(Instant now, BookedCommand& command);
 
     [[nodiscard]] bool awaits_former_entries(const BookedCommand& command) const;
+    [[nodiscard]] LogIndex hidden_former_try(const BookedCommand& command) const;
+    [[nodiscard]] bool may_double_former_try(Instant now, const BookedCommand& command) const;
     [[nodiscard]] BookedCommand* next() const;
     // Nothing if the command has ended instead, or has put its lists before itself.
     [[nodiscard]] std::optional<Entry> entry_to_send(Instant now, BookedCommand& command);
@@ -91,6 +93,7 @@ private:
     const Deduplicator& tries_;
     const WriteQueue& writes_;
     Placer place_;
+    Pace pace_;
     Admissions admissions_;
     WaitingLine line_;
     Overtaker overtaker_{book_, line_, tries_};

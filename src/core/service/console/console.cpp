@@ -163,6 +163,10 @@ void Console::on_own_entry(LogIndex index, const StoredEntry& stored) {
     }
 }
 
+void Console::on_unbooked_entry(LogIndex index, const StoredEntry& stored) {
+    tries_.note_unbooked(open_entry(index, stored));
+}
+
 bool Console::place(BookedCommand& command, LogIndex index) {
     const std::optional<StoredEntry> first = log_.read(index);
     if (first) {

@@ -27,6 +27,8 @@ public:
 
     // An entry under this console's id.
     void on_own_entry(LogIndex index, const StoredEntry& stored);
+    // One that this disk did not stamp, as it joins the log's prefix. Its verdict may come much later.
+    void on_unbooked_entry(LogIndex index, const StoredEntry& stored);
     // Whether a command has got the index of another try since the last call. Its receipts must be asked for.
     [[nodiscard]] bool take_found_tries() { return std::exchange(has_found_tries_, false); }
     void on_timer(Instant now) { queue_.on_timer(now); }

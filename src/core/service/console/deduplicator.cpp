@@ -1,5 +1,7 @@
 #include "core/service/console/deduplicator.h"
 
+#include <ranges>
+
 #include "core/service/command/command_body.h"
 #include "core/service/console/former_tags.h"
 #include "core/service/console/tagging.h"
@@ -73,6 +75,41 @@ EarlierTry Deduplicator::former_try(const CommandRecord& command) const {
         }
     }
     return {};
+}
+
+void Deduplicator::note_unbooked(const Entry& entry) const {
+    if (!entry.retry_tag && entry.proof.kind == ProofKind::none && entry.index <= log_.former_through()) {
+        log_.repeats.index().add(hash_of_untagged(entry.payload), entry.index);
+    }
+}
+
+LogIndex Deduplicator::hidden_former_try(const CommandRecord& command, bool knows_own_skipped) const {
+    const LogIndex through =
+        is_first_try(command) ? 0 : std::min(log_.former_through(), log_.state.judged.index);
+    if (through == 0) {
+        return 0;
+    }
+    const Submission& submission = command.submission;
+    const LogIndex skipped = std::min(through, log_.state.base.index);
+    const std::vector<LogIndex> untagged =
+        log_.repeats.index().find(hash_of_untagged(submission.payload), through + 1);
+    for (const LogIndex index : std::views::reverse(untagged)) {
+        const std::optional<StoredEntry> stored = index > skipped ? log_.read(index) : std::nullopt;
+        if (!stored) {
+            return index;
+        }
+        if (const Entry entry = open_entry(index, *stored);
+            entry.console == self_ && !entry.retry_tag && has_content_of(submission, entry)) {
+            return index;
+        }
+    }
+    const auto was_skipped = [&](RetryTag former) {
+        return !log_.repeats.index().find(stem_of(former), skipped + 1).empty();
+    };
+    return !knows_own_skipped ||
+                   std::ranges::any_of(former_tags_of(submission, command.progress.ticket), was_skipped)
+               ? skipped
+               : 0;
 }
 
 EarlierTry Deduplicator::find(std::uint64_t hash, const std::function<bool(const Entry&)>& is_try) const {

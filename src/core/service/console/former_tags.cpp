@@ -82,6 +82,10 @@ std::array<RetryTag, 3> former_tags_of(const Submission& submission, Ticket tick
                             either(submission.former_subject, submission.subject))};
 }
 
+std::uint64_t hash_of_untagged(ByteView payload) {
+    return XXH3_64bits(payload.data(), payload.size());
+}
+
 void take_former_keys(const Records& records, WriteQueue& writes, TryIndex& index) {
     for (const auto& [record, bytes] : records_under(records, "console/keys/")) {
         take_page(bytes, index);

@@ -120,6 +120,13 @@ bool NodeRoster::overrides(const Entry& entry) const {
                                has_changed);
 }
 
+bool NodeRoster::has_stale_name(const Entry& entry) const {
+    return std::ranges::any_of(entry.targets, [&](NodeId unit) {
+        return history().has_lost_name(unit, entry.roster_number, entry.index) ||
+               history().holder(unit, entry.index).is_retired;
+    });
+}
+
 void NodeRoster::judge(Entry& entry) const {
     if (!can_tell(entry)) {
         lower_verdict(entry, Verdict::unknown);

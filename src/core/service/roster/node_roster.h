@@ -35,6 +35,9 @@ public:
     // `overridden` and the log has yet to judge the entry: it may repeat a try that applies.
     [[nodiscard]] std::optional<StoredEntry> with_verdict(LogIndex index, StoredEntry stored) const;
 
+    // Of an entry by name: a target had lost its name before it, or was retired.
+    [[nodiscard]] bool has_stale_name(const Entry& entry) const;
+
     [[nodiscard]] bool is_target(const Entry& entry, NodeId unit) const;
     // is_target() may be wrong of this entry, as at a relay, which is not told the others' founding zones.
     [[nodiscard]] bool doubts(const Entry& entry, NodeId unit) const;

@@ -89,6 +89,27 @@ TEST_F(Repeat, NorIsACopiedTagWhoseProofTheTargetCannotCheck) {
               applies);
 }
 
+TEST_F(Repeat, ACopyByNameForOtherTargetsPassesForATryOnlyIfANameHasMoved) {
+    std::set<NodeId> renamed;
+    node.log->repeats().judge_names_with(
+        [&](const Entry& entry) { return renamed.contains(entry.targets.at(0)); });
+    std::uint64_t hash = 0;
+    const auto verdict_after_copy = [&] {
+        Entry entry = tagged(close, {.hash = ++hash, .is_checked = true});
+        entry.by_name = true;
+        Entry copy = entry;
+        copy.targets = {siren};
+        copy.roster_number = 1;
+        judged(proven(copy, ProofKind::macs));
+        return judged(proven(entry, ProofKind::macs));
+    };
+    EXPECT_EQ(verdict_after_copy(), unknown);
+    for (const NodeId unit : {gate, siren}) {
+        renamed = {unit};
+        EXPECT_EQ(verdict_after_copy(), repeat);
+    }
+}
+
 TEST_F(Repeat, ATagHoldsOnlyWithItsWords) {
     judged(close);
     Entry other = close;

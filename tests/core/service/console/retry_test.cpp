@@ -974,15 +974,46 @@ TEST_F(Retry, EntriesOfEarlierReleasesAreNoRepeats) {
 }
 
 // Its entry is the same under any key, or none. So the retry of "a" and the new "b" get one answer.
-TEST_F(Retry, OpenBugAKeyOfTheFirstReleaseHoldsOnAnotherDisk) {
-    log.push_back({.stamp = 5, .body = bytes_of("open")});
-    last = CommandId{.stamp = 5};
-    admit(spare);
+class RetryOfFirstRelease : public Retry {
+protected:
+    void SetUp() override {
+        log.push_back({.stamp = 5, .body = bytes_of("open")});
+        last = CommandId{.stamp = 5};
+        spare.former_through = log_index_max;
+        admit(spare);
+    }
+};
+
+TEST_F(RetryOfFirstRelease, AnotherDiskSaysThatItCannotTell) {
+    const Ticket early = spare.submit(keyed("a"));
     catch_up(spare);
-    spare.submit(keyed("b"));
-    ASSERT_TRUE(spare.stamp());
-    spare.submit(keyed("a"));
-    expect_open_bug([&] { EXPECT_FALSE(spare.queue().has_next()); });
+    EXPECT_EQ(spare.stamp(), std::nullopt);
+    EXPECT_EQ(spare.state(early), in_doubt);
+    spare.boot();
+    admit(spare);
+    const Ticket late = spare.submit(keyed("b"));
+    EXPECT_EQ(spare.stamp(), std::nullopt);
+    spare.be_heard();
+    EXPECT_EQ(std::pair(spare.state(early), spare.state(late)), std::pair(in_doubt, in_doubt));
+}
+
+TEST_F(RetryOfFirstRelease, NorIsOneThatExpiresCalledUnsent) {
+    catch_up(spare);
+    const Ticket retry = spare.submit(keyed("a"));
+    spare.be_heard();
+    spare.queue().expire(spare.now += 1min);
+    EXPECT_EQ(spare.state(retry), in_doubt);
+}
+
+TEST_F(RetryOfFirstRelease, WhatCannotBeItsRetryIsSent) {
+    catch_up(spare);
+    send(spare, first_try(keyed("b")));
+    send(spare, keyed("c", "close"));
+    send(spare, keyed("d", "open", {gate}));
+    spare.logged_by = spare.now;
+    spare.now += former_keys_last;
+    send(spare, keyed("e"));
+    EXPECT_THAT(acts(), ElementsAre("open", "open", "close", "open", "open"));
 }
 
 class RetryAfterUpgrade : public Retry {
@@ -1038,11 +1069,33 @@ TEST_F(RetryAfterUpgrade, ARetryWaitsWhileItsFirstTryIsRefilled) {
     EXPECT_FALSE(spare.queue().has_next());
 }
 
-TEST_F(RetryAfterUpgrade, OpenBugAKeyHoldsOnADiskThatStartedAtThePresent) {
+TEST_F(RetryAfterUpgrade, ADiskThatStartedAtThePresentSaysThatItCannotTell) {
     spare.log.base.index = spare.log.judged.index = 1;
     admit(spare);
-    spare.submit(keyed("a"));
-    expect_open_bug([&] { EXPECT_FALSE(spare.queue().has_next()); });
+    const Ticket retry = spare.submit(keyed("a"));
+    EXPECT_EQ(spare.stamp(), std::nullopt);
+    send(spare, first_try(keyed("b", "close")));
+    catch_up(spare);
+    spare.logged_by = spare.now;
+    spare.now += former_keys_last - 1s;
+    const Ticket late = spare.submit(keyed("c", "hush"));
+    EXPECT_EQ(spare.stamp(), std::nullopt);
+    spare.now += 1s;
+    send(spare, keyed("d", "sound"));
+    spare.be_heard();
+    EXPECT_EQ(std::pair(spare.state(retry), spare.state(late)), std::pair(in_doubt, in_doubt));
+    EXPECT_THAT(acts(), ElementsAre("open", "close", "sound"));
+}
+
+TEST_F(RetryAfterUpgrade, ADiskThatKnewWhatItGaveUpDoubtsOnlyThoseKeys) {
+    admit(spare);
+    catch_up(spare);
+    spare.log.base.index = 1;
+    spare.queue().on_log_changed();
+    const Ticket retry = spare.submit(keyed("a"));
+    send(spare, keyed("b", "sound"));
+    EXPECT_EQ(spare.state(retry), in_doubt);
+    EXPECT_THAT(acts(), ElementsAre("open", "sound"));
 }
 
 TEST_F(Retry, TheKeysThatFormat2FoundInTheLogStillHold) {
