@@ -69,9 +69,24 @@ With the search gone, a new disk sent the retry of a 2.0.0 command before it had
 | **wait only where such entries can be** | chosen. `View::founding` is 0 in a mesh founded before format 4, and a console has the view when it is admitted. In any other mesh only inherited entries can be old |
 
 It costs no byte. In an upgraded mesh a key without `first_try` waits for the refill, as in 2.0.0, and later commands to its targets wait behind it. The wait could end at the first entry with a new tag, which was not built.
-A disk that started at the present never gets those entries. Holding its keys would stop them for good, so it sends them.
+A disk that started at the present never gets those entries. It used to send its keys, since holding them would stop them for good. It now says `in_doubt`, as does a disk that finds [an entry of the first release](bugs/first-release-key-doubles-on-new-disk.md) with the same words.
+The doubt ends when the first entry that it kept is surely 72 hours old, which is as long as 2.0.0 kept a key. Nothing in the log dates the upgrade, so a mesh that was upgraded long ago pays that too, as does any successor. `first_try` passes at once.
+A disk that knew its entries as it gave them up had the same fault, since its search passed over them. It now doubts just the keys that its index has there.
 
 `test_former_keys.py` shows it on real processes: without the wait, entry 36 of a 2.0.0 mesh went again as entry 115. The test's first form, with a short log and every node starting at once, passed without the cure too.
+
+## Two tries that cross a rename
+
+Each has a MAC for its own target alone, so the second's target cannot check the first. The second read `unknown`, lest a forger's copy to other targets pass for the first try.
+But two true tries differ in their targets only if a name moved between their rosters, and then the one with the older roster is stale at its own index. Every node can see that.
+
+| option | verdict |
+| --- | --- |
+| always `repeat` | a forger's unit could confirm any command by name |
+| the second counts if the first is overridden | one key would have two fates, and a third try would be told the first's |
+| **`repeat` if either names a unit that had lost its name or retired** | chosen. It costs no byte. Only a forged copy, or a node that lacks the record, still gives `unknown` |
+
+A forger can still make a command read `overridden`, by a copy with a stale name. Nobody acts on either, as before.
 
 ## An urgent command's lists stay before it
 
@@ -82,4 +97,4 @@ A safe cure needs the entry to say that lists follow, and a verdict for keyed co
 
 - A node that started at the present goes by one bit: the console had read its whole log. If it starts between two tries that are both on their way, it calls the second `applies`. It has not seen the first, so it acts once.
 - A console that lacks part of the log cannot set that bit for a UUID, and such a node says `unknown`.
-- Only its own console finds a tag of an earlier release, and not on a new disk that started at the present, which 2.0.0 refused to do. The first release has no tags.
+- Only its own console finds a tag of an earlier release.

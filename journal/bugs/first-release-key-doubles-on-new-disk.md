@@ -4,10 +4,12 @@
 
 **Cause.** That release kept keys on the console's disk alone. Its entries have no tag.
 
-**No fix is possible.** Take two pasts: the first release sent "open" under the key `a`, or under the key `b`. Then the disk is lost, and a client submits "open" under `a`.
+**No console can tell.** Take two pasts: the first release sent "open" under the key `a`, or under the key `b`. Then the disk is lost, and a client submits "open" under `a`.
 Every surviving byte is the same in both. The first needs no second entry, and the second needs one.
 
-**Considered.** Calling such a command `in_doubt` if the log has an untagged entry with its words. A later release's command with no key looks the same, so that would stop every new "close" to a gate that was ever closed so.
-Publishing the old keys at the upgrade would take entries that applications read as commands, and does nothing for a disk that is lost before.
+**Fix.** So it says so: the command is `in_doubt` if another disk of its console sent the same words with no tag.
+That was first turned down, since a later command with no key looks the same, and would stop every new "close" to a gate that was ever closed so. Four bounds make it rare: the mesh predates format 4 or has inherited the entry, the entry has no proof, it may be under 72 hours old, and the client has not said `first_try`.
 
-**Test.** `Retry.OpenBugAKeyOfTheFirstReleaseHoldsOnAnotherDisk` is expected to fail.
+**Considered.** Publishing the old keys at the upgrade does nothing for a disk that is lost before.
+
+**Test.** `RetryOfFirstRelease.*`.
