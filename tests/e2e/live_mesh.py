@@ -131,6 +131,11 @@ class LiveNode:
     def status(self):
         return self.call("GET", "/v1/status").json
 
+    def is_seated(self):
+        """False of a voter that has restarted or missed the founding, until a view names this boot."""
+        status = self.status()
+        return status["voter"] or self.id not in status["voters"]
+
     def log(self, count, start=1):
         """Waits for that many entries."""
         return self.call("GET", "/v1/log", follow="true", limit=count, **{"from": start}).lines
@@ -177,6 +182,7 @@ class LiveMesh:
         for node in self.nodes:
             node.start()
         eventually(lambda: all(console.status()["source"] for console in self.consoles))
+        eventually(lambda: all(node.is_seated() for node in self.nodes))
 
     def start_with_queued(self, queries):
         """The first console takes a command with each of these queries before the mesh can begin."""

@@ -34,6 +34,7 @@ class Field:
             if node.id in self.rows:
                 self.switch_on(node)
         eventually(lambda: self.base.status()["source"] and self.truck.status()["source"])
+        eventually(lambda: all(node.is_seated() for node in self.mesh.nodes if node.id in self.rows))
 
     def provision(self, *words: object, code: int = 0) -> Any:
         rows = "".join(f"{node},{row}\n" for node, row in self.rows.items())
