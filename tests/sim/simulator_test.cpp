@@ -170,9 +170,10 @@ TEST(Swarm, OpenBugNoOlderCommandFollowsAnUrgentOneFromALostDisk) {
     expect_open_bug([&] { EXPECT_THAT(result.failures, IsEmpty()); });
 }
 
-TEST(Swarm, OpenBugTheOrderResumesOnceEveryFaultHasHealed) {
-    const SwarmResult result = run_swarm({.first_seed = 53'018'154, .seeds = 1, .threads = 1});
-    expect_open_bug([&] { EXPECT_THAT(result.failures, IsEmpty()); });
+// Both relays go on without the console and are destroyed. The console goes on without them, and they are
+// found.
+TEST(Swarm, RelaysThatWentOnApartRaiseTheAlarmAndRejoinOnceEmptied) {
+    EXPECT_THAT(run_swarm({.first_seed = 53'018'154, .seeds = 1, .threads = 1}).failures, IsEmpty());
 }
 
 TEST(Swarm, AFixedBatchFindsNothingAndReachesEveryRareBranch) {

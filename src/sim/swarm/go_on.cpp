@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "core/replica/order/order_status.h"
 #include "sim/progress.h"
 #include "sim/swarm/draw.h"
 #include "sim/swarm/plot_field.h"
@@ -74,6 +75,14 @@ void GoOnOperator::start_empty(NodeId node) {
     mesh_.boot(node);
 }
 
+// Each side was told to go on without the other, and this one drew the higher view, so it cannot move back.
+bool GoOnOperator::has_gone_on_apart(NodeId node) {
+    const NodeStatus status = mesh_.status(node);
+    const ViewNumber of_mesh = mesh_.status(mesh_.nodes().front()).view;
+    return status.view > of_mesh && are_of_two_histories(status.view, of_mesh) &&
+           std::ranges::count(status.alarms, describe(Alarm::split)) > 0;
+}
+
 std::optional<std::string> GoOnOperator::bring_back_voters(Duration limit,
                                                            const std::set<NodeId>& forgetful) {
     if (destroyed_.empty()) {
@@ -86,7 +95,7 @@ std::optional<std::string> GoOnOperator::bring_back_voters(Duration limit,
     }
     mesh_.run_for(60s);
     for (const NodeId voter : destroyed_) {
-        if (find_breach(mesh_, {voter})) {
+        if (find_breach(mesh_, {voter}) || has_gone_on_apart(voter)) {
             start_empty(voter);
         }
     }

@@ -25,6 +25,7 @@ public:
 
 private:
     void start_empty(NodeId node);
+    [[nodiscard]] bool has_gone_on_apart(NodeId node);
 
     const Plot& plot_;
     Mesh& mesh_;
