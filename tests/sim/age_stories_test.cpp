@@ -92,6 +92,42 @@ TEST_F(FreshnessStory, ALeftoverIsOlderThanAGateInstalledInThePowerCut) {
     EXPECT_FALSE(read(gate, 3).first.before_installation);
 }
 
+// Counted back on the clock that came last, its sender's wait ends among stamps that no clock ever made.
+TEST_F(FreshnessStory, ALeftoverWhoseSenderWaitedThroughAStepOfTimeIsOlderThanAGateInstalledMeanwhile) {
+    constexpr NodeId timekeeper = node(7);
+    std::vector<NodeId> rest = mesh.nodes();
+    std::erase(rest, timekeeper);
+    mesh.cut(FaultKind::partition, {timekeeper});
+    std::ranges::for_each(rest, [&](NodeId id) { mesh.crash(id); });
+    mesh.run_for(10min);
+    std::ranges::for_each(rest, [&](NodeId id) { mesh.boot(id); });
+    mesh.run_for(60s);
+    const TrueTime given = mesh.now();
+    mesh.run_for(5s);
+    mesh.crash(gate);
+    mesh.act(ActionKind::wipe_disk, gate);
+    mesh.boot(gate);
+    send(post, "before the step");
+    ASSERT_TRUE(delivers(gate, 2));
+    mesh.run_for(20s);
+    mesh.heal();
+    mesh.run_for(20s);
+    send(post, "after the step");
+    ASSERT_TRUE(delivers(truck, 3));
+
+    mesh.cut(FaultKind::partition, {truck});
+    Submission leftover{.payload = {1}, .expiry = std::nullopt, .targets = {gate}};
+    leftover.urgent = true;
+    leftover.waited = mesh.now() - given;
+    mesh.submit(truck, leftover);
+    mesh.run_for(2s);
+    mesh.crash(truck);
+    mesh.heal();
+    mesh.boot(truck);
+    ASSERT_TRUE(delivers(gate, 4));
+    EXPECT_TRUE(read(gate, 4).first.before_installation);
+}
+
 // Its own silence stops the order, and it can be a member again before it has put the backlog in order.
 TEST(AgeStory, WhatWasStampedWhileAConsoleWasSwappedIsOlderThanIt) {
     for (const LogIndex commands : {12U, 30U, 60U}) {

@@ -337,6 +337,38 @@ TEST_F(VerdictStory, AConsoleThatIsFetchingTheLogNeedsNoRefillToCallItsCommandAc
     EXPECT_GT(mesh.status(node(2)).entries_missing, 0);
 }
 
+// The voters stand still while the tries are stamped, and the first console dies, so the order stops again
+// between the two.
+TEST_F(VerdictStory, ANodeThatStartsBetweenTwoTriesDoesNotActOnTheSecond) {
+    const std::vector<NodeId> relays{node(3), node(4), node(5), node(7), node(8)};
+    const Submission open{.payload = {1},
+                          .retry_key = "9f1c2d3e-aaaa-4bbb-8ccc-0123456789ab",
+                          .expiry = std::nullopt,
+                          .targets = {gate}};
+    outcome_of(send(node(1)));
+    mesh.crash(gate);
+    mesh.run_for(4min);
+    std::ranges::for_each(relays, [&](NodeId id) { mesh.act(ActionKind::pause, id); });
+    mesh.submit(node(1), open);
+    mesh.submit(node(1), {.payload = {0}, .targets = {gate}});
+    mesh.run_for(2s);
+    mesh.act(ActionKind::pause, node(1));
+    mesh.run_for(1s);
+    mesh.submit(node(2), open);
+    mesh.run_for(200ms);
+    std::ranges::for_each(relays, [&](NodeId id) { mesh.act(ActionKind::resume, id); });
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(node(2)).delivered == 3; }, 10s));
+    std::ranges::for_each(relays, [&](NodeId id) { mesh.act(ActionKind::pause, id); });
+    mesh.boot(gate);
+    mesh.call(gate, [](Node& late, Instant now) { late.start_at_present(now); });
+    mesh.run_for(20s);
+    std::ranges::for_each(relays, [&](NodeId id) { mesh.act(ActionKind::resume, id); });
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(gate).delivered == 4; }, 60s));
+    mesh.run_for(5s);
+    ASSERT_EQ(log_at(node(2)).back().verdict, Verdict::repeat);
+    EXPECT_THAT(log_at(gate), ElementsAre(testing::Field(&Entry::verdict, Verdict::unknown)));
+}
+
 TEST_F(VerdictStory, ANodeThatStartedLateWaitsForTheOrderThatNamesAConsole) {
     office.sign({.replaced = {node(8)}, .added = {{node(8), Role::console}}});
     swap(node(8));

@@ -110,9 +110,12 @@ bool FolderAge::may_follow_submission(const Entry& entry, Pace pace) const {
     };
     // A console that has restarted counts in mesh time, from its commit point when the command came.
     const bool may_be_stamps = entry.waited_s == waited_unknown && entry.long_wait_s;
-    const bool may_be_time = !may_be_stamps || wait_s >= waited_unknown;
-    return may_be_older(entry.stamp, lead) ||
-           (may_be_stamps && may_be_older(entry.stamp - lead - ticks(wait_s), commit_lead_max)) ||
+    const Stamp came = entry.stamp - lead - ticks(wait_s);
+    // It counts its sender's wait back on its latest clock, which says too little if time stepped meanwhile.
+    const bool may_span_step = std::ranges::any_of(
+        spans_, [&](const Span& span) { return came < span.first && span.first <= entry.stamp; });
+    const bool may_be_time = !may_be_stamps || wait_s >= waited_unknown || may_span_step;
+    return may_be_older(entry.stamp, lead) || (may_be_stamps && may_be_older(came, commit_lead_max)) ||
            (may_be_time && ticks(wait_s) > age_at(entry.stamp, lead));
 }
 

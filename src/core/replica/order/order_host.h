@@ -51,12 +51,13 @@ struct Draft {
     std::size_t commands = 1;
 };
 
-// What ordering knows that bears on how many commands share a message.
+// What ordering knows that bears on what the next message holds.
 struct StampingRoom {
     std::size_t commands_max = 1;
     std::uint64_t backlog = 0;  // the messages of all sources that are known, and not yet in order
     Duration since_ordered{};   // from the stamp of the last message that was put in order
     Duration ahead{};           // of mesh time, if the stamp is later than usual for a slow disk
+    std::vector<const Message*> under_way;  // other sources' commands that are here, and not yet in order
 };
 
 class OrderQueue {

@@ -3,6 +3,7 @@
 #include "core/base/short_text.h"
 #include "core/service/admin/admin_record.h"
 #include "core/service/command/command_body.h"
+#include "core/service/command/command_pack.h"
 
 namespace emberline {
 
@@ -48,7 +49,22 @@ Kind as_try_of(const Entry& later, const TryTag& tag, const Entry& first,
                                                                                                : Kind::none;
 }
 
+// It has the same tag, or cancels that.
+bool may_decide(const Entry& other, const Entry& entry) {
+    const TryTag tag = try_tag_of(entry).value();
+    const std::optional<TryTag> other_tag = try_tag_of(other);
+    return (other_tag && have_same_hash(*other_tag, tag)) ||
+           std::ranges::count(marks_in(other), mark_of(tag, entry.payload)) > 0;
+}
+
 }  // namespace
+
+bool may_follow_try_in(const Message& message, const Entry& entry) {
+    return std::ranges::any_of(commands_in(message), [&](const Draft& command) {
+        return may_decide(open_entry(0, {.stamp = message.stamp, .kind = command.kind, .body = command.body}),
+                          entry);
+    });
+}
 
 Repeats::Repeats(const LogState& log, Reader read, TryIndex index)
     : log_(log), read_(std::move(read)), index_(std::move(index)) {}
@@ -107,14 +123,11 @@ EarlierTry Repeats::before_sending(Entry entry) const {
     constexpr LogIndex unjudged_max = 256;
     entry.index = log_.judged.index + 1;
     const EarlierTry earlier = earlier_try(entry);
-    const TryTag tag = try_tag_of(entry).value();
     for (LogIndex index = entry.index; earlier.kind == Kind::none && index <= log_.tip.index; ++index) {
         const std::optional<StoredEntry> stored =
             log_.tip.index - index < unjudged_max ? read_(index) : std::nullopt;
         const Entry other = stored ? open_entry(index, *stored) : Entry{};
-        const std::optional<TryTag> other_tag = try_tag_of(other);
-        if (!stored || (other_tag && have_same_hash(*other_tag, tag)) ||
-            std::ranges::count(marks_in(other), mark_of(tag, entry.payload)) > 0) {
+        if (!stored || may_decide(other, entry)) {
             return {Kind::unknown, other.index};
         }
     }

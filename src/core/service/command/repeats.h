@@ -64,6 +64,9 @@ private:
     TryIndex index_;
 };
 
+// Whether a message that is not in order yet may make a repeat of this entry, which has a tag.
+[[nodiscard]] bool may_follow_try_in(const Message& message, const Entry& entry);
+
 // By this part of their tags, the index has the entries of release 2.0.0 and before.
 constexpr std::uint64_t stem_of(RetryTag former) {
     constexpr unsigned suffix_bits = 6;
