@@ -93,27 +93,23 @@ private:
             session_ = turn.session;
         }
         now_ = std::max(now_, turn.clock + shift_);
-        // A turn that waited in the socket says nothing of when the clock read this.
-        if (!true_time_ || link_.knows_the_time()) {
-            last_sure_ = {now_, WallClock::now()};
-        }
         true_time_ = turn.true_time;
+        count_ = turn.count;
     }
 
     [[nodiscard]] Duration missed_before(const Turn& turn) const {
         if (!true_time_) {
             return {};
         }
+        if (turn.count.id == count_.id) {
+            return std::max(turn.count.run - count_.run, Duration{});
+        }
         if (turn.era == era_) {
             return std::max(turn.true_time - *true_time_, Duration{});
         }
-        // This medium knows nothing of the time before it. The most that can have passed then keeps ages
-        // true.
-        const double speed = std::max<double>(speed_max_, turn.speed_max);
-        const auto [reading, wall] = last_sure_;
-        const auto unknown = WallClock::now() - wall - turn.tenure.on_the_wall;
-        const Duration before = std::max(std::chrono::ceil<Duration>(unknown * speed), Duration{});
-        return std::max(reading + before + turn.tenure.in_the_mesh - now_, Duration{});
+        // Any guess would make ages wrong. A boot knows that it has missed an unknown time.
+        throw InputError(
+            "a new medium cannot tell for how long the last one ran without this node; start the node again");
     }
 
     void hand_over(const RadioEvent& event) {
@@ -210,7 +206,7 @@ private:
     double speed_max_ = 1;
     SessionId session_ = 0;
     Era era_ = 0;
-    std::pair<Instant, WallTime> last_sure_;
+    TimeCount count_;
     std::optional<TrueTime> true_time_;
 
     bool in_turn_ = false;

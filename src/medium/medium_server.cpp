@@ -12,6 +12,7 @@
 #include "medium/outbox.h"
 #include "medium/pace.h"
 #include "medium/switchboard.h"
+#include "medium/time_file.h"
 #include "modem/endpoint.h"
 
 namespace emberline::airlink {
@@ -38,6 +39,7 @@ public:
           key_(read_medium_key(options.key_file)),
           switchboard_(scenario, options.runners, options.frames, *this, WallClock::now()) {
         listen();
+        time_file_.emplace(options.key_file.string() + ".time");
         if (!options.folder.empty()) {
             std::filesystem::create_directories(options.folder);
             trace_.emplace(options.folder / trace_file_name, trace::Opened{fingerprint_of(scenario), true},
@@ -56,6 +58,7 @@ public:
             }
             if (pace_) {
                 switchboard_.advance_to(std::min(end_, pace_->allowed(lockstep_.now(), wall)));
+                count_through(lockstep_.now());
             }
             outbox_.flush();
             if (drained) {
@@ -149,8 +152,8 @@ private:
     }
 
     [[nodiscard]] double speed_max() const override { return options_.speed; }
-    [[nodiscard]] Tenure tenure(TrueTime now, WallTime wall) const override {
-        return pace_ ? pace_->tenure(now, wall) : Tenure{};
+    TimeCount count_through(TrueTime now) override {
+        return time_file_->note(pace_ ? now - pace_->start() : Duration{});
     }
 
     void send(const UdpEndpoint& to, ByteView message) override { outbox_.add(to, message); }
@@ -184,6 +187,7 @@ private:
     Switchboard switchboard_;
     const Lockstep& lockstep_ = switchboard_.lockstep();
     std::optional<Pace> pace_;
+    std::optional<TimeFile> time_file_;
     SpeedGauge gauge_;
     std::optional<TraceWriter> trace_;
     bool continues_trace_ = false;

@@ -30,9 +30,7 @@ public:
         return origin_on_wall_ + std::chrono::ceil<WallDuration>((time - origin_) / speed_);
     }
 
-    [[nodiscard]] Tenure tenure(TrueTime now, WallTime wall) const {
-        return {now - start_, std::chrono::floor<Duration>(wall - origin_on_wall_)};
-    }
+    [[nodiscard]] TrueTime start() const { return start_; }
 
 private:
     // Longer than the hiccups of a busy host's scheduler and disk.

@@ -191,7 +191,7 @@ void Switchboard::give_turn(Party party, Turn turn) {
     turn.number = ++line.turn_number;
     turn.era = era_;
     turn.speed_max = static_cast<float>(host_.speed_max());
-    turn.tenure = host_.tenure(turn.true_time, wall_);
+    turn.count = host_.count_through(turn.true_time);
     line.turn = encode(MediumMessage{std::move(turn)});
     line.repeat_after = repeat_delay;
     line.repeat_at = wall_ + repeat_delay;

@@ -14,7 +14,8 @@ class SwitchboardHost {
 public:
     virtual ~SwitchboardHost() = default;
     [[nodiscard]] virtual double speed_max() const { return 1; }
-    [[nodiscard]] virtual Tenure tenure(TrueTime /*now*/, WallTime /*wall*/) const { return {}; }
+    // Call it for each time that a peer is to learn of.
+    virtual TimeCount count_through(TrueTime /*now*/) { return {}; }
     virtual void send(const UdpEndpoint& to, ByteView message) = 0;
     virtual void record(const trace::Row& row) = 0;
 };

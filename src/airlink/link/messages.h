@@ -48,10 +48,10 @@ struct RunShape {
     bool operator==(const RunShape&) const = default;
 };
 
-// How long this medium has kept the time.
-struct Tenure {
-    Duration in_the_mesh{};
-    Duration on_the_wall{};
+// How long some media have run, one after another. Two readings of one count are exactly that far apart.
+struct TimeCount {
+    std::uint64_t id = 0;
+    Duration run{};
 };
 
 // The medium lets a peer act at one instant, and waits for its Answer.
@@ -65,7 +65,7 @@ struct Turn {
     Duration sync_time{};  // the least that a write takes, while the scenario slows this node's disk
     float speed_max = 1;   // the most mesh seconds to a second on the wall
     Era era = 0;
-    Tenure tenure;
+    TimeCount count;
     std::optional<AirTotals> totals;  // these two for a runner
     std::optional<RunShape> shape;
 };

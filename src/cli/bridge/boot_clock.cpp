@@ -2,24 +2,12 @@
 
 #include <fmt/format.h>
 
-#include <fstream>
 #include <utility>
 
 #include "core/base/require.h"
 #include "table/text.h"
 
 namespace emberline {
-
-const std::string& this_boot() {
-    static const std::string id = [] {
-        std::string text;
-        if (!(std::ifstream{"/proc/sys/kernel/random/boot_id"} >> text)) {
-            throw InputError("cannot read /proc/sys/kernel/random/boot_id, by which commands are dated");
-        }
-        return text;
-    }();
-    return id;
-}
 
 std::int64_t boot_time_ms() {
     return std::chrono::floor<std::chrono::milliseconds>(WallClock::now().time_since_epoch()).count();

@@ -5,12 +5,12 @@
 #include <optional>
 #include <string>
 
+#include "modem/this_boot.h"
 #include "modem/wall_clock.h"
 
 namespace emberline {
 
-// The machine's boot, so a reading outlasts a restart of the bridge, and no time of day is trusted.
-[[nodiscard]] const std::string& this_boot();
+// Since the machine's boot, so a reading outlasts a restart of the bridge, and no time of day is trusted.
 [[nodiscard]] std::int64_t boot_time_ms();
 
 [[nodiscard]] std::string clock_reading();
