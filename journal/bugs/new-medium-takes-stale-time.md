@@ -21,5 +21,14 @@ since its last turn that cannot have waited. A freshness is never judged on a re
 **A fifth cause** showed once ages had a lower bound. The audit found one that was 4.7 s too large, since the new medium had run below its speed while a node was frozen. Each turn now says how long its medium has run, on both clocks.
 Only the time before that still counts at full speed, so a node that sleeps through two slow media can still be ahead. `test_slower_medium.py` has the case.
 
-**Still open.** On a loaded machine the small audit then saw mesh time gain 1.8 s at a restart of the medium, and least ages 0.8 s too large. The likely cause is a node that counts the old medium's lag at full speed.
-That test counts a breach of this one promise as an expected failure until the port stops guessing.
+**A sixth, and the end of guessing.** On a loaded machine the small audit saw mesh time gain 1.8 s at a restart of the medium: a node counted the old medium's lag at full speed. With the medium stopped for 3 s at five times real time, a command under 5 s old had a least age of 18.9 s.
+One number cannot be both bounds, so no better guess would do.
+
+| option | why not, or why |
+| --- | --- |
+| Move the clock by the least, and add the doubt to upper bounds | A node that boots later takes the clock without the doubt |
+| Drop the clock's name at each new era, as in a power cut | Every expiry reads `unknown` after a restart with one node off, and a console's queue still undercounts its waits |
+| **The medium counts its time in a mapped file beside its key** | Chosen. It outlives a kill, so the gap is exact across any number of media, at no system call a turn |
+
+The first two were weighed on paper. A medium on another machine or boot has no count. If the era is not vouched for either, a node now exits, since a boot is the one state that allows for an unknown gap. That ends a run of shares whose medium lost power together with a share.
+Mesh time no longer counts the 0.8 s in which a medium gathers its nodes, so `test_a_node_that_slept_through_the_start_of_a_new_medium_counts_its_sleep` waits for the medium's time and not the machine's.
