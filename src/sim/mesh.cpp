@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/base/require.h"
+#include "core/service/console/command_record.h"
 #include "core/service/console/tagging.h"
 #include "scenario/provisioning.h"
 
@@ -72,7 +73,21 @@ void Mesh::play(const Action& action) {
                                    digest_of(command_payload(scenario_, action.item)), now(),
                                    !scenario_.commands[action.item].targets.empty()};
     }
+    carry_out(action);
+}
+
+void Mesh::carry_out(const Action& action) {
     simulation_.play(action);
+    if (action.kind != ActionKind::wipe_disk && action.kind != ActionKind::restore_disk) {
+        return;
+    }
+    const Records& kept = simulation_.host(action.station).disk().folder.records;
+    for (auto& [label, command] : submitted_) {
+        if (station_of(command.console) == action.station &&
+            !kept.contains(command_key(command.progress.ticket))) {
+            command.lost_at = command.lost_at.value_or(now());
+        }
+    }
 }
 
 bool Mesh::run_until(const std::function<bool()>& done, Duration limit) {
@@ -111,7 +126,7 @@ void Mesh::retry(Label label) {
 }
 
 void Mesh::act(ActionKind kind, NodeId node, std::size_t item) {
-    simulation_.play({now(), kind, station_of(node), item});
+    carry_out({now(), kind, station_of(node), item});
 }
 
 void Mesh::cut(FaultKind kind, std::vector<NodeId> nodes) {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
 #include <utility>
 
 #include "core/base/names.h"
@@ -28,15 +29,41 @@ Mesh::Label place_of(const Mesh& mesh, Mesh::Label label, const Entry& entry) {
     return label;
 }
 
-// An urgent command cancels only what still waits. A client may send again what had been given up by then.
-bool is_sent_anew(const Mesh& mesh, Mesh::Label routine, Mesh::Label urgent, const Entry& entry) {
-    const Mesh::Submitted& command = mesh.submitted().at(routine);
-    return command.tag && command.given_up_at.value_or(forever) < mesh.submitted().at(urgent).at &&
+// Whether that submission can have become the entry itself, and not just have been told of it.
+bool may_have_made(const Mesh::Submitted& other, const Mesh::Submitted& command, const Entry& entry) {
+    return other.tag == command.tag && other.digest == command.digest && other.console == entry.console &&
+           !other.refusal && !other.is_repeated && !other.progress.is_repeat;
+}
+
+// The urgent entry came of a try that its console took only after it had lost the routine one.
+bool was_lost_before(const Mesh& mesh, const Mesh::Submitted& routine, const Mesh::Submitted& urgent,
+                     const Entry& entry) {
+    const auto has_made_it = [&](const Mesh::Submitted& other) {
+        return may_have_made(other, urgent, entry) && other.progress.stamp == entry.stamp &&
+               other.at > routine.lost_at.value_or(forever);
+    };
+    return std::ranges::any_of(mesh.submitted() | std::views::values, has_made_it);
+}
+
+// Another try made the entry: one from after the urgent command, or at another console.
+bool is_sent_anew(const Mesh& mesh, const Mesh::Submitted& routine, Mesh::Label urgent, const Entry& entry) {
+    return routine.tag && routine.progress.is_repeat &&
            std::ranges::any_of(mesh.submitted(), [&](const auto& labelled) {
                const auto& [label, other] = labelled;
-               return other.tag == command.tag && other.console == entry.console &&
-                      (label > urgent || other.console != command.console);
+               return may_have_made(other, routine, entry) &&
+                      (label > urgent || other.console != routine.console);
            });
+}
+
+// An urgent command cancels only what still waits. A client may send again what had been given up or lost by
+// then.
+bool may_follow(const Mesh& mesh, Mesh::Label routine, const Entry& routine_entry, Mesh::Label urgent,
+                const Entry& urgent_entry) {
+    const Mesh::Submitted& older = mesh.submitted().at(routine);
+    const Mesh::Submitted& newer = mesh.submitted().at(urgent);
+    return (older.given_up_at.value_or(forever) < newer.at ||
+            was_lost_before(mesh, older, newer, urgent_entry)) &&
+           is_sent_anew(mesh, older, urgent, routine_entry);
 }
 
 }  // namespace
@@ -180,7 +207,7 @@ void RosterCheck::check_senders() const {
         for (const auto& [its_place, older] : routine[meaning.entry.console]) {
             if (its_place < place && older->entry.index > index && older->entry.verdict == Verdict::applies &&
                 meet(older->targets, meaning.targets) &&
-                !is_sent_anew(mesh_, its_place, place, older->entry)) {
+                !may_follow(mesh_, its_place, older->entry, place, meaning.entry)) {
                 invariant_broken(
                     fmt::format("entry {} (command {:016x}) is older than urgent entry {} (command {:016x}), "
                                 "and follows it at a unit",
