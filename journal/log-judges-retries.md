@@ -88,6 +88,27 @@ But two true tries differ in their targets only if a name moved between their ro
 
 A forger can still make a command read `overridden`, by a copy with a stale name. Nobody acts on either, as before.
 
+## An "open" that followed a "close" from a lost disk
+
+Seed 53008176 of the fault search, at `f9a8c1f7`:
+
+| second | event |
+| --- | --- |
+| 1.4 | console 1 takes the command, and loses power before it has saved it |
+| 1.5 | it is retried at console 4, and stamped. The order waits for console 1 |
+| 4.9 | console 4 stamps an urgent command to the same unit |
+| 5.2 | console 4 is wiped. Both stamps become void |
+| 6.8 | the urgent one is retried at the empty console 4, and becomes entry 24 |
+| 10.6 | the older one is retried at console 1, and becomes entry 48 |
+| 56.5 | an old copy of console 4's disk finds entry 48 for its ticket, so the checker takes that for console 4's |
+
+The disk that sent entry 24 never had the older command, and nothing in the log names it. Consoles 1 and 4 hold what they would if the try at 1.5 s had been lost on its way, and then entry 48 must be sent.
+Void stamps that a neighbour overheard are no cure, since a cut-off console has none. A client that dates its retries could do better, and `if_quiet_since` is that date. So this is a row of the fault model, and `CountermandStory` shows both it and the remedy.
+
+The checker was wrong. The first guess, to skip any older entry of another console, would also have passed a retry that an urgent entry failed to name.
+It now excuses an older command only if the simulator saw it given up, or its record lost with a disk, before the urgent try that made the entry. Another submission must also have made the older entry, where any retry at all used to do.
+With keyed urgent commands made to cancel nothing, it fails 7 of 300 seeds.
+
 ## An urgent command's lists stay before it
 
 Sending them after it, as 2.0.0 did, would end its wait. But 2.0.0 covered the gap with a Bloom filter that could drop a new command. Without that, a disk lost in the gap lets a cancelled "open" be retried after the "close": the `RetryAfterBacklog` tests lose it just there.

@@ -4,7 +4,6 @@
 #include "sim/stories.h"
 #include "sim/swarm/swarm.h"
 #include "sim/swarm/voter_budget.h"
-#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -162,12 +161,6 @@ TEST(Simulation, ProgressIsDeniedToAMeshWithoutAQuorum) {
     mesh.crash(node(2));
     mesh.crash(node(3));
     EXPECT_FALSE(makes_progress(mesh));
-}
-
-// A console is wiped with both on their way, while the older one is also tried at other consoles.
-TEST(Swarm, OpenBugNoOlderCommandFollowsAnUrgentOneFromALostDisk) {
-    const SwarmResult result = run_swarm({.first_seed = 53'008'176, .seeds = 1, .threads = 1});
-    expect_open_bug([&] { EXPECT_THAT(result.failures, IsEmpty()); });
 }
 
 // Both relays go on without the console and are destroyed. The console goes on without them, and they are
