@@ -97,5 +97,37 @@ INSTANTIATE_TEST_SUITE_P(Stray, UnitLeftFromADrill,
                          testing::Values(Histories{3, 0, 6}, Histories{6, 0, 3}, Histories{6, 0, 0},
                                          Histories{0, 0, 3}, Histories{6, 4, 0}, Histories{1, 4, 9}));
 
+// A drill runs on spare cards in the other units, while five of the nine voters are on, and so paused.
+TEST(Stray, VotersThatHaltedBesideASecondMeshResumeWithTheirOwn) {
+    Mesh mesh{field(yard_of(30), 2)};
+    warm_up(mesh);
+    mesh.submit(node(2), "before");
+    mesh.run_for(10s);
+    const std::vector<NodeId> voters = mesh.status(node(2)).voters;
+    const std::span paused = std::span{voters}.first(5);
+    std::vector<NodeId> drill = mesh.nodes();
+    std::erase_if(drill, [&](NodeId one) { return one == node(2) || std::ranges::count(voters, one) > 0; });
+    std::ranges::for_each(mesh.nodes(), [&](NodeId one) { mesh.crash(one); });
+
+    Agreement own_order = std::exchange(mesh.host(node(1)).agreement(), {});
+    for (const NodeId one : drill) {
+        mesh.host(one).disk().folder = {.records = records_after({}, mesh.host(one).config())};
+        mesh.boot(one);
+    }
+    mesh.submit(node(1), "drill");
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.delivered_count(node(1)) == 1; }, 3min));
+    std::ranges::for_each(paused, [&](NodeId one) { mesh.boot(one); });
+    const auto is_halted = [&](NodeId one) { return mesh.status(one).halted; };
+    ASSERT_TRUE(mesh.run_until([&] { return std::ranges::all_of(paused, is_halted); }, 5min));
+
+    ASSERT_FALSE(mesh.run_until([&] { return !std::ranges::all_of(paused, is_halted); }, 6min));
+
+    std::ranges::for_each(drill, [&](NodeId one) { mesh.crash(one); });
+    mesh.host(node(1)).agreement() = std::move(own_order);
+    std::ranges::for_each(std::span{voters}.subspan(paused.size()), [&](NodeId one) { mesh.boot(one); });
+    mesh.boot(node(2));
+    EXPECT_TRUE(makes_progress(mesh, 8min));
+}
+
 }  // namespace
 }  // namespace emberline

@@ -101,7 +101,7 @@ std::vector<Seating> next_seating(const ViewChangeState& view_change) {
 
 }  // namespace
 
-int spare_voters(const ViewChangeState& view_change, VoterSet lost) {
+int spare_voters(const ViewChangeState& view_change, Member self, VoterSet lost) {
     const View& view = view_change.view();
     Quorum quorum{view};
     for (VoterIndex voter_index = 0; voter_index < view.voter_index_count(); ++voter_index) {
@@ -112,7 +112,8 @@ int spare_voters(const ViewChangeState& view_change, VoterSet lost) {
             promise != view_change.promises().end()) {
             quorum.add(promise->second.memory);
         } else if (view.number > 0) {
-            quorum.add(Memory::named);
+            const Member& voter = view.voters[voter_index];
+            quorum.add(voter.node == self.node && voter != self ? Memory::restarted : Memory::named);
         }
     }
     return quorum.spare();

@@ -6,7 +6,7 @@
 namespace emberline::ordering {
 
 // How many more voters may be lost, whichever they are. Below zero, how many must return for a quorum.
-[[nodiscard]] int spare_voters(const ViewChangeState& view_change, VoterSet lost);
+[[nodiscard]] int spare_voters(const ViewChangeState& view_change, Member self, VoterSet lost);
 // The called voters that have given no sign of life.
 [[nodiscard]] VoterSet silent_voter_indexes(const ViewChangeState& view_change);
 // How many voter indexes are silent, barred or empty.

@@ -130,7 +130,7 @@ void Diagnosis::count_voters(Instant now, VoterSet awaited, OrderStatus& status)
     Timers timers{now};
     VoterSet lost =
         awaited | (common_.voter_watch.lost(timers, common_.timeline.watermarks()) & unanswered(now));
-    status.voters_to_spare = spare_voters(view_change, lost);
+    status.voters_to_spare = spare_voters(view_change, common_.self, lost);
     if (status.pause == Pause::changing_view && status.voters_to_spare < 0) {
         status.pause = Pause::voters;
     }

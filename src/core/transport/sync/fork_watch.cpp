@@ -29,6 +29,7 @@ LogPosition read_position(BitReader& in) {
 // The first move may be to an old commit point, from a neighbour's disk. One that passes the time of that
 // first move took a majority of the voters, running now.
 void ForkWatch::follow_order(Instant now, Stamp mesh_time) {
+    started_ = started_.value_or(now);
     const Stamp commit_point = order_.watermarks().commit_point.through;
     if (std::exchange(commit_point_, commit_point) < commit_point) {
         first_moved_ = first_moved_.value_or(now);
@@ -43,6 +44,10 @@ void ForkWatch::follow_order(Instant now, Stamp mesh_time) {
 
 bool ForkWatch::order_works(Instant now) const {
     return worked_ && now - *worked_ < standstill_min;
+}
+
+bool ForkWatch::has_lost_every_stray(Instant now) const {
+    return strays_.empty() && now - started_.value_or(now) > stray_memory;
 }
 
 ForkWatch::Stray ForkWatch::known(NodeId node) const {
@@ -79,7 +84,9 @@ void ForkWatch::compare_logs(Instant now, NodeId node, const Claim& claim, Stray
                log_.hash_at(theirs.index).value_or(theirs.hash) != theirs.hash) {
         stray.differs_at = theirs.index;
     }
-    if (tips == Match::same && order_works(now)) {
+    // Halted voters do not vote, so an order that needs them cannot work first. With the other side gone,
+    // they are as if they had never met it.
+    if (tips == Match::same && (order_works(now) || has_lost_every_stray(now))) {
         log_.stand_by(claim.tip.index);
     }
 }

@@ -50,6 +50,7 @@ private:
     };
 
     [[nodiscard]] bool order_works(Instant now) const;
+    [[nodiscard]] bool has_lost_every_stray(Instant now) const;
     [[nodiscard]] Stray known(NodeId node) const;
     void update(Instant now, NodeId node, Stray stray);
     void compare_logs(Instant now, NodeId node, const Claim& claim, Stray& stray);
@@ -60,6 +61,7 @@ private:
     std::map<NodeId, Stray> strays_;
     NodeId objected_to_{};  // last; the strays take turns
     Stamp commit_point_;
+    std::optional<Instant> started_;
     std::optional<Instant> first_moved_;
     std::optional<Instant> worked_;
     bool has_news_ = false;
