@@ -30,6 +30,10 @@ The lineage first went into the clear label. A node proves a frame of another wi
 
 "A working order is a majority" is false after a `go-on`. A console that had gone on alone in the drill was running as nine sound nodes came back from a power cut. All nine halted, and stayed so once it was off. So nobody halts for a side that went on without it. The price is that a stray of a mesh that has itself gone on is only shunned, and does not halt.
 
+A halted voter does not vote. So five paused voters that had halted beside a second mesh waited for good for their own order to work, long after that mesh was off (`VotersThatHaltedBesideASecondMesh…`).
+The halt now also ends when a neighbour shares the log and no stray has been heard for five minutes, which leaves the node as if they had never met.
+Letting halted voters vote would be quicker, but a voter that serves no entry would then count as a copy of it. That was not built.
+
 Two stories tripped on the changed air, with nobody shunned:
 
 - `AConsoleThatHearsOfItsAdmissionLate…` reached its scene on 8 of seeds 1 to 16 before, and on 7 after. It now plays sixteen.
