@@ -48,6 +48,15 @@ public:
     }
 };
 
+// A gateway's ways to consoles over its IP links.
+class GatewayFeed {
+public:
+    virtual ~GatewayFeed() = default;
+    // In frames, as ways by radio are. Nothing if no link leads there.
+    [[nodiscard]] virtual std::optional<float> distance_to(NodeId console) const = 0;
+    virtual void send_receipt(NodeId console, const TargetReceipt& receipt) = 0;
+};
+
 // The references outlive the transport.
 struct TransportContext {
     const NodeConfig& config;
@@ -61,8 +70,9 @@ struct TransportContext {
     ByteView kept{};  // valid only while the transport is being made
     std::function<void(Bytes)> keep = [](const Bytes&) {};
     HelloFeed& hellos = HelloFeed::none();
-    Stamp time_at_boot = 0;   // mesh time starts just past it
-    KeyFeed* keys = nullptr;  // null: only the bundle's
+    Stamp time_at_boot = 0;          // mesh time starts just past it
+    KeyFeed* keys = nullptr;         // null: only the bundle's
+    GatewayFeed* gateway = nullptr;  // null at a node that has no IP links
 };
 
 // Why a frame was sent: for accounts of airtime only.
@@ -86,6 +96,11 @@ struct TransportStatus {
     bool forwarder = false;
     std::vector<NodeId> late;     // neighbours whose frames keep missing their slots
     std::vector<NodeId> shunned;  // neighbours with another history
+};
+
+struct AirLoad {
+    int worst_backlog = 0;  // in the mesh, as admission gauges it
+    bool is_full = false;   // there is no room here for a second copy of a message
 };
 
 class Transport {
@@ -114,6 +129,19 @@ public:
     [[nodiscard]] virtual TransportStatus status(Instant now) const = 0;
     // Neighbours that few or none of the others hear.
     [[nodiscard]] virtual std::vector<NodeId> necks(Instant /*now*/) const { return {}; }
+
+    // Only a gateway's IP links call the rest, and on_change() follows.
+    virtual void skip_time(Instant /*now*/, Stamp /*ticks*/) {}
+    // Floods a message of the present view that came by link, unless the radio has brought it. False if there
+    // is no slot for it yet.
+    [[nodiscard]] virtual bool carry(Instant /*now*/, const Message& /*message*/, Duration /*waited*/) {
+        return true;
+    }
+    // A peer has spoken, and gauged the worst backlog so at that mesh time.
+    virtual void hear_peer(Stamp /*at*/, int /*worst_backlog*/) {}
+    [[nodiscard]] virtual AirLoad load(Instant /*now*/) const { return {}; }
+    // In frames, by radio or by link.
+    [[nodiscard]] virtual std::optional<float> distance_to(NodeId /*console*/) const { return std::nullopt; }
 };
 
 using TransportFactory = std::function<std::unique_ptr<Transport>(const TransportContext&)>;

@@ -180,6 +180,9 @@ bool Order::lacks_a_message() const {
 }
 
 void Order::hear_message(Message message) {
+    if (watcher_) {
+        watcher_(message);
+    }
     engine_->timeline_.add_message(std::move(message), false);
 }
 
@@ -230,6 +233,9 @@ void Order::stamp_one(Instant now) {
 }
 
 std::vector<Message> Order::take_released() {
+    if (watcher_) {
+        std::ranges::for_each(engine_->released_, std::ref(watcher_));
+    }
     return std::exchange(engine_->released_, {});
 }
 

@@ -63,6 +63,8 @@ public:
     // While another unit runs under this id, neither seeks a vote, and they give up the one that they share.
     void set_has_twin(bool has_twin);
     void set_barred(const Barred& barred);
+    // `watcher` then sees each message that passes between ordering and the transport, either way.
+    void watch_messages(std::function<void(const Message&)> watcher) { watcher_ = std::move(watcher); }
     // Some node has asked for a commit point past `stamp`. The voters bring it there if no source does.
     void await_pulse(Stamp stamp);
     // A console then says in the order which clock makes its stamps.
@@ -111,6 +113,7 @@ private:
 
     const NodeConfig& config_;
     std::unique_ptr<ordering::Engine> engine_;
+    std::function<void(const Message&)> watcher_;
 };
 
 }  // namespace emberline

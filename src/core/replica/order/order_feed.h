@@ -11,6 +11,7 @@ namespace emberline {
 struct Siting {
     std::vector<std::optional<std::uint8_t>> hops_to_voters;  // by voter index
     std::optional<VoterIndex> middle_voter;  // nearest to the others; every node should name the same
+    bool is_off_air = false;                 // only IP links join it to the mesh
     bool operator==(const Siting&) const = default;
 };
 

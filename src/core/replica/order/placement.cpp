@@ -18,6 +18,8 @@ constexpr std::size_t moves_max = 4;
 constexpr int usual_hops_apart = 8;
 constexpr int drawback_per_hop_too_near = 3;
 constexpr int drawback_unsited = 4;
+// Its vote would hang on an IP link, so it offers after all that have a radio neighbour.
+constexpr int drawback_off_air = 48;
 
 int cost_of(int hops) {
     return hops + cost_per_hop_too_near * std::max(0, hops_apart_min - hops);
@@ -74,6 +76,9 @@ Move best_move(const Leavers& leavers, const std::vector<Candidate>& candidates)
 }  // namespace
 
 std::uint64_t placement_drawback(const Siting& siting, VoterSet leaving) {
+    if (siting.is_off_air) {
+        return drawback_off_air;
+    }
     int nearest = hops_apart_min;
     int total = 0;
     int known = 0;

@@ -29,6 +29,9 @@ public:
     // `own`: they start from this node.
     void count(Instant now, int fragments, bool own);
 
+    // It floods what comes by IP link, so it needs slots as a console does.
+    void note_gateway() { console_ = true; }
+
     // A neighbour holds so many fewer messages than this node, and could still have them from it.
     void note_lagging_neighbour(Instant now, std::uint64_t messages);
 

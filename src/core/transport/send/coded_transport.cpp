@@ -38,7 +38,7 @@ public:
           repair_(context, &link_.neighbours(), RepairSender::packet_bytes_max),
           frames_(order_, link_, live_, repair_),
           slots_(context, link_, presence_, live_, random_.split()),
-          routes_(link_.neighbours(), order_, context.config.role == Role::console),
+          routes_(link_.neighbours(), order_, context.config.role == Role::console, context.gateway),
           forks_(order_, context.log),
           hellos_(context, frames_, presence_, saved_schedule_, live_, routes_, forks_, random_.split()),
           live_sender_(frames_, live_, presence_, repair_, random_.split()),
@@ -152,6 +152,20 @@ public:
         return ids;
     }
 
+    void skip_time(Instant now, Stamp ticks) override {
+        link_.clock().skip(ticks);
+        hellos_.on_discord(now, Discord::leap);
+    }
+    bool carry(Instant now, const Message& message, Duration waited) override {
+        return live_.carry(now, mesh_time(now), message, waited);
+    }
+    void hear_peer(Stamp at, int worst_backlog) override { live_.hear_peer(at, worst_backlog); }
+    [[nodiscard]] AirLoad load(Instant now) const override { return live_.load(mesh_time(now)); }
+    [[nodiscard]] std::optional<float> distance_to(NodeId console) const override {
+        const float distance = routes_.to_console(console).way.distance;
+        return distance < distance_unknown ? std::optional{distance} : std::nullopt;
+    }
+
 private:
     [[nodiscard]] Instant wake_for(Slot slot) const { return link_.clock().start_of(slot) - wake_lead_; }
 
@@ -160,8 +174,7 @@ private:
         const Stamp held = order_.watermarks().holding.through;
         if (const Stamp lead = held - link_.clock().slot_at(now);
             lead > stamp_lead_max && held < slot_limit) {
-            link_.clock().skip(lead);
-            hellos_.on_discord(now, Discord::leap);
+            skip_time(now, lead);
         }
     }
 

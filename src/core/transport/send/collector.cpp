@@ -100,7 +100,9 @@ bool Collector::hear(Incoming& frame) {
         }
         if (const auto arrived =
                 in.ok() ? unicasts_.hear(hop, slot, convergecast_.is_target(hop.id.target)) : std::nullopt) {
-            convergecast_.take(*arrived, slot);
+            const auto* const receipt = std::get_if<TargetReceipt>(&*arrived);
+            const NodeId far = receipt != nullptr ? convergecast_.beyond_link(hop.id.target) : no_node;
+            far != no_node ? routes_.send_by_link(far, *receipt) : convergecast_.take(*arrived, slot);
         }
     } else if (kind == UnicastKind::flash) {
         if (const VoteUnicast outcome = read_vote(in, context, order_.membership()); in.ok()) {
@@ -164,6 +166,10 @@ void Collector::tend(Instant now, Slot slot) {
 }
 
 bool Collector::unicast(Slot slot, NodeId console, const TargetReceipt& receipt) {
+    if (routes_.stands_in_for(console)) {
+        routes_.send_by_link(console, receipt);
+        return true;
+    }
     const auto index = order_.membership().source_index_of(console);
     const bool fits_a_hop =
         length_class_of(receipt, slot) < unicast_shapes / unicast_parts;  // a long state may not
