@@ -57,6 +57,7 @@ private:
 
     [[nodiscard]] std::size_t riders_max() const { return role_.is_heavy ? 1 : items_in_a_frame_max; }
 
+    void hand_over(NodeId console, const TargetReceipt& receipt);
     void hear_item(const Origin& origin, const ReceiptItem& item);
     [[nodiscard]] bool lies_on_its_way(int distance, int senders_distance) const;
     [[nodiscard]] Record* find_or_add(NodeId console, const TargetReceipt& receipt, Slot slot, Slot end);

@@ -100,9 +100,7 @@ bool Collector::hear(Incoming& frame) {
         }
         if (const auto arrived =
                 in.ok() ? unicasts_.hear(hop, slot, convergecast_.is_target(hop.id.target)) : std::nullopt) {
-            const auto* const receipt = std::get_if<TargetReceipt>(&*arrived);
-            const NodeId far = receipt != nullptr ? convergecast_.beyond_link(hop.id.target) : no_node;
-            far != no_node ? routes_.send_by_link(far, *receipt) : convergecast_.take(*arrived, slot);
+            take(*arrived, hop.id.target, slot);
         }
     } else if (kind == UnicastKind::flash) {
         if (const VoteUnicast outcome = read_vote(in, context, order_.membership()); in.ok()) {
@@ -121,6 +119,12 @@ bool Collector::hear(Incoming& frame) {
                         known.messages > frame.head.committed_messages && known.through > ask.stable);
     }
     return in.ok();
+}
+
+void Collector::take(const Unicast& arrived, Target target, Slot slot) {
+    const auto* const receipt = std::get_if<TargetReceipt>(&arrived);
+    const NodeId far = receipt != nullptr ? convergecast_.beyond_link(target) : no_node;
+    far != no_node ? routes_.send_by_link(far, *receipt) : convergecast_.take(arrived, slot);
 }
 
 void Collector::hear_noise(Slot slot, Duration late, Duration length) {
