@@ -52,5 +52,13 @@ TEST(Outages, AWipeCountsEvenIfTheMediumNeverMissedTheNode) {
                 ElementsAre(is_fault(9s - 1us, 9s, FaultKind::wipe, {one})));
 }
 
+TEST(Outages, AnOldProcessThatIsMissedAfterItsSuccessorsBootMakesNoPause) {
+    EXPECT_THAT(after({trace::Booted{9s, one, false, true}, trace::Lost{10s, one}, trace::Found{11s, one},
+                       trace::Lost{20s, one}, trace::Found{22s, one}})
+                    .faults(60s),
+                ElementsAre(is_fault(9s - 1us, 9s, FaultKind::wipe, {one}),
+                            is_fault(20s, 22s, FaultKind::pause, {one})));
+}
+
 }  // namespace
 }  // namespace emberline::cluster

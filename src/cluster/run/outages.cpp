@@ -1,6 +1,7 @@
 #include "cluster/run/outages.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace emberline::cluster {
 
@@ -15,21 +16,24 @@ void Outages::see(const trace::Row& row) {
     }
 }
 
-// A silence is a pause, unless a boot ends it.
+// A silence is a pause, unless a boot ends it, or began before the medium missed the old process.
 std::vector<Fault> Outages::faults_of(const History& history) {
     std::vector<Fault> faults;
     TrueTime lost = forever;
+    bool is_replaced = false;  // by a process that has yet to join
     for (const auto& [time, change] : history) {
         if (change == Change::lost) {
             lost = std::min(lost, time);
             continue;
         }
-        if (change == Change::boot || change == Change::blank_boot) {
+        const bool was_replaced =
+            std::exchange(is_replaced, change == Change::boot || change == Change::blank_boot);
+        if (is_replaced) {
             // A process that was replaced before the medium missed it still was down for a moment.
             faults.push_back({.at = std::min(lost, time - Duration{1}),
                               .until = time,
                               .kind = change == Change::boot ? FaultKind::crash : FaultKind::wipe});
-        } else if (lost < time) {
+        } else if (lost < time && !was_replaced) {
             faults.push_back({.at = lost, .until = time, .kind = FaultKind::pause});
         }
         lost = forever;
