@@ -199,6 +199,14 @@ paths:
         "200": {$ref: "#/components/responses/Status"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/renew-evidence:
+    post:
+      operationId: renewEvidence
+      summary: Make an idle order move, so that evidence_age_s soon counts from now or later
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/start-at-present:
     post:
       operationId: startAtPresent

@@ -29,7 +29,7 @@ struct ActOptions {
     std::string safe;
     bool once = false;
     std::optional<double> within_s;
-    double late_s = 2;
+    std::optional<double> late_s;
     double timeout_s = 30;
     std::optional<std::filesystem::path> state;
 };
@@ -149,7 +149,10 @@ void add_act_command(Command program) {
                 "Refuse an unsafe action that arrives later. If left out: 60, times the radio's slow-down")
         .value_name("SECONDS")
         .between(0, 365 * day_s);
-    command.option("--late", options.late_s, "Refuse one that misses its start time by more")
+    command
+        .option("--late", options.late_s,
+                "Refuse one that misses its start time by more. If left out: 2 with --once, else 20 times "
+                "the slow-down")
         .value_name("SECONDS")
         .between(0.5, day_s);
     command.option("--timeout", options.timeout_s, "Kill a program that runs longer, and report it stuck")

@@ -62,6 +62,8 @@ public:
     // console when it is switched off. sign_on() or a restart undoes it.
     void sign_off(Instant now);
     void sign_on(Instant now);
+    // Makes an idle order move, so that the status soon has evidence from now or later, unless it is cut off.
+    void renew_evidence(Instant now);
     // This node's application has acted on a delivered entry that names it. Nothing if there is no such
     // entry. A failure may have a reason, which is a short text or throws InputError.
     std::optional<TakenReport> report_outcome(Instant now, LogIndex index, Outcome outcome,

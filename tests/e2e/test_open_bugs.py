@@ -3,7 +3,6 @@
 Only an assertion counts as the expected failure, so a scene that cannot be set raises something else.
 """
 
-import json
 import sqlite3
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
@@ -69,26 +68,3 @@ def test_going_on_keeps_a_change_of_the_roster_or_raises_an_alarm(mesh: LiveMesh
         split.console.send(b"new", wait="delivered")
         alarms = [alarm for alarm in split.console.status()["alarms"] if "roster" in alarm or "register" in alarm]
     assert "east-gate" in names_at(split.console) or alarms
-
-
-@open_bug("a relay may take 100 s to notice that it is cut off")
-def test_a_timed_open_does_not_run_at_a_gate_that_has_just_been_cut_off(mesh: LiveMesh) -> None:
-    console, gate = mesh.consoles[0], mesh.relays[0]
-    with setting_the_scene():
-        mesh.send_until_live_at(gate)
-        mesh.spawn("act", "gate", "--actions", "open,close", "--safe", "close", "--late", 30, "--data", gate.data,
-                   "--", "sh", "-c", 'echo "$0" >> moves')
-        console.send(b"close", targets=gate.id, wait="confirmed")
-        sent = console.send(json.dumps({"action": "open", "start_s": 20}), targets=gate.id, wait="delivered")
-
-        def since_stamp_s() -> float:
-            return gate.call("GET", "/v1/log", stale="true", limit=1, **{"from": sent["index"]}).json["since_stamp_s"]
-
-        gate.log(1, start=sent["index"])
-        eventually(lambda: since_stamp_s() > 10)
-        for node in mesh.nodes:
-            if node is not gate:
-                node.kill()
-        assert (mesh.folder / "moves").read_text().split() == ["close"]
-        eventually(lambda: "open" in (mesh.folder / "moves").read_text() or since_stamp_s() > 60)
-    assert (mesh.folder / "moves").read_text().split() == ["close"]

@@ -134,6 +134,15 @@ TEST_P(IdleMesh, TheEvidenceIsNeverYoungerThanTheLossOfTheVoters) {
     EXPECT_TRUE(mesh.run_until([&] { return cause(inner_console).has_value(); }, 50s));
 }
 
+TEST_P(IdleMesh, ARelayThatAsksGetsNewerEvidence) {
+    const NodeId relay = spare_relays(1).front();
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(relay).evidence_age > 20s; }, 2min));
+    const auto asked = mesh.now();
+    mesh.call(relay, [](Node& node, Instant now) { node.renew_evidence(now); });
+    EXPECT_TRUE(
+        mesh.run_until([&] { return mesh.status(relay).evidence_age.value() <= mesh.now() - asked; }, 15s));
+}
+
 TEST_P(IdleMesh, TheCountOfSpareVotersIsNeverYoungerThanALossThatItMisses) {
     std::vector<NodeId> voters = mesh.status(inner_console).voters;
     std::erase(voters, inner_console);

@@ -14,12 +14,15 @@
 namespace emberline::act {
 namespace {
 
-// These four are multiplied by the radio's slow-down.
+// These six are multiplied by the radio's slow-down.
 constexpr double within_default_s = 60;
 constexpr double settle_s = 5;  // a node that hears the mesh learns within this that it has missed something
 constexpr double safe_held_s = 20;  // at most, since a node that is paused or cut off may never learn more
 constexpr double doubt_held_s = 20;
+constexpr double evidence_lead_s = 5;  // by which the evidence for a timed move may precede its start
+constexpr double position_late_default_s = 20;  // the mesh answers a request for evidence only every 10 s
 
+constexpr double event_late_default_s = 2;
 constexpr double poll_s = 0.2;
 constexpr double close_poll_s = 0.05;
 constexpr double idle_s = 5;
@@ -55,10 +58,10 @@ bool Actuator::Spell::has_lasted(bool is_so, double now_s, double length_s) {
     return since_s_ && now_s - *since_s_ >= length_s;
 }
 
-Actuator::Actuator(Topic topic, double late_max_s, TopicState saved, Surroundings surroundings)
+Actuator::Actuator(Topic topic, std::optional<double> late_max_s, TopicState saved, Surroundings surroundings)
     : around_(std::move(surroundings)),
       state_(std::move(saved)),
-      limits_{.late_s = late_max_s},
+      late_max_s_(late_max_s),
       interrupted_(state_.begun),
       cursor_(state_.cursors.empty() ? "" : state_.cursors.back()) {
     state_.topic = std::move(topic);
@@ -86,6 +89,8 @@ double Actuator::step() {
     found_through_ = found_through_.value_or(view_.delivered);
     limits_.slowdown = view_.slowdown;
     limits_.within_s = state_.topic.within_s.value_or(within_default_s * view_.slowdown);
+    limits_.late_s = late_max_s_.value_or(state_.topic.once ? event_late_default_s
+                                                            : position_late_default_s * view_.slowdown);
     const InboxReading reading = look();
     // A move that was cut short left nothing in the state. Only its command, still past the cursor, shows it.
     const auto is_move = [](const Pending& one) { return one.applies && one.request.fault.empty(); };
@@ -154,6 +159,9 @@ double Actuator::deal_with(const InboxReading& reading) {
         lacking_nothing_ = {};  // a node that was cut off learns the time before what it has missed
         return poll_s;
     }
+    if (ruling.kind != Ruling::Kind::refuse) {
+        ask_for_evidence(chosen);
+    }
     if (ruling.kind == Ruling::Kind::early) {
         if (std::exchange(state_.timely, chosen.cursor) != chosen.cursor) {
             around_.save(state_);
@@ -200,25 +208,44 @@ bool Actuator::is_last_word(const Pending& command, const InboxReading& reading)
     }
     const bool has_waited =
         command.is_safe || awaiting_.has_lasted(true, around_.now_s(), settle_s * view_.slowdown);
-    return command.request.start_s || reading.live >= command.index || (is_settled_ && has_waited) ||
-           has_held;
+    if (command.request.start_s) {
+        return !lacks_evidence(command, view_);
+    }
+    return reading.live >= command.index || (is_settled_ && has_waited) || has_held;
+}
+
+// A relay may take 100 s to notice a cut, so silence does not show that nothing has called a move off.
+// A siren keeps its turn though the mesh is gone.
+bool Actuator::lacks_evidence(const Pending& command, const NodeView& view) const {
+    return command.late_s && !command.is_safe && !state_.topic.once &&
+           (!view.evidence_age_s || *view.evidence_age_s > *command.late_s + evidence_lead_s * view.slowdown);
+}
+
+void Actuator::ask_for_evidence(const Pending& command) const {
+    if (lacks_evidence(command, view_) && command.late_s >= -evidence_lead_s * view_.slowdown) {
+        if (const ApiReply reply = around_.node("POST", "/v1/renew-evidence"); !reply.ok()) {
+            fail_with(reply);
+        }
+    }
 }
 
 // A busy node always has something that it has yet to save.
-bool Actuator::has_all_it_knows_of() const {
+bool Actuator::has_all_before_start(const Pending& command) const {
     NodeView view = view_node(around_.node);
+    if (lacks_evidence(command, view)) {
+        return false;  // this view, unlike the step's, is later than the command's reading
+    }
     const LogIndex known = view.newest;
     for (const double deadline_s = around_.now_s() + limits_.late_s;
          view.delivered < known && around_.now_s() < deadline_s; view = view_node(around_.node)) {
         around_.sleep(close_poll_s);
     }
-    // A siren keeps its turn though the mesh is gone. A position can wait for a mesh that could call it off.
     return view.delivered >= known && !view.is_refilling && (state_.topic.once || view.is_in_touch);
 }
 
 // The last look before a move, since any request or write may have taken long.
 bool Actuator::still_holds(const Pending& command) {
-    if (command.request.start_s && !command.is_safe && !has_all_it_knows_of()) {
+    if (command.request.start_s && !command.is_safe && !has_all_before_start(command)) {
         return false;  // what it lacks may call this one off
     }
     const std::vector<Pending> commands = look().commands;

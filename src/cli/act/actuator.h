@@ -20,7 +20,7 @@ struct Surroundings {
 // Carries out one topic's commands at one unit. It owns the cursor, the waits and the reports.
 class Actuator {
 public:
-    Actuator(Topic topic, double late_max_s, TopicState saved, Surroundings surroundings);
+    Actuator(Topic topic, std::optional<double> late_max_s, TopicState saved, Surroundings surroundings);
 
     // Reads to the end of the log, and acts on the newest command alone. Gives the seconds until the next
     // step is due, even if nothing comes after end(). Throws CommandFailure if the node gives no answer for
@@ -45,7 +45,9 @@ private:
     [[nodiscard]] double deal_with(const InboxReading& reading);
     // Whether no command that supersedes it is likely to be on its way.
     [[nodiscard]] bool is_last_word(const Pending& command, const InboxReading& reading);
-    [[nodiscard]] bool has_all_it_knows_of() const;
+    [[nodiscard]] bool lacks_evidence(const Pending& command, const NodeView& view) const;
+    void ask_for_evidence(const Pending& command) const;
+    [[nodiscard]] bool has_all_before_start(const Pending& command) const;
     [[nodiscard]] bool still_holds(const Pending& command);
     // The reason for a failure, which may be empty. Nothing if the next step must choose again.
     [[nodiscard]] std::optional<std::string> obey(const Pending& command);
@@ -63,6 +65,7 @@ private:
 
     Surroundings around_;
     TopicState state_;
+    std::optional<double> late_max_s_;  // nothing for the default
     Limits limits_;
     NodeView view_;            // at the start of this step
     std::string interrupted_;  // what `begun` was at the start

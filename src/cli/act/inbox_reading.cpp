@@ -104,7 +104,8 @@ NodeView view_node(const NodeCall& node) {
                   .delivered = status.at("delivered"),
                   .newest = status.at("newest_index"),
                   .is_refilling = status.at("entries_missing") > 0,
-                  .stamp_s = status.at("stamp_s")};
+                  .stamp_s = status.at("stamp_s"),
+                  .evidence_age_s = field_of<double>(status, "evidence_age_s")};
     view.is_in_touch =
         status.at("pause").is_null() && status.at("cut_off") == false &&
         (status.at("radio").at("neighbours") > 0 || status.at("voters") == Json::array({view.id}));

@@ -19,6 +19,7 @@ struct NodeView {
     bool is_in_touch = false;    // it hears a working mesh
     bool lacks_nothing = false;  // and knows of nothing that is on its way
     double stamp_s = 0;
+    std::optional<double> evidence_age_s;  // it knows of all that was ordered until so long ago
 };
 
 struct InboxReading {

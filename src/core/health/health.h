@@ -35,6 +35,8 @@ public:
     }
     // Call it about once a second, and when the order has changed and has_news().
     void look(Instant now, Stamp mesh_time);
+    // An idle order is made to pass the present, unless it has yet to pass the time of an earlier call.
+    void renew_evidence(Stamp mesh_time);
     void hear_notice(Stamp mesh_time, const Notice& notice);
     // A target's receipts through `index`, from the boot with that tag.
     void hear_receipts(Stamp mesh_time, NodeId target, BootTag tag, LogIndex index);
@@ -73,6 +75,7 @@ private:
     bool has_sought_twin_ = false;
     bool is_voter_ = false;
     std::optional<Instant> evidence_;
+    Stamp evidence_wanted_ = 0;
     ViewNumber view_ = 0;
     Tally commit_point_;
     Instant busy_at_;  // when messages last waited, or were put in order

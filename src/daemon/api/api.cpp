@@ -71,6 +71,7 @@ std::vector<Api::Route> Api::make_routes() {
         {"GET", "/v1/status", status_after(nullptr)},
         {"POST", "/v1/sign-off", status_after(&Node::sign_off)},
         {"POST", "/v1/sign-on", status_after(&Node::sign_on)},
+        {"POST", "/v1/renew-evidence", status_after(&Node::renew_evidence)},
         {"POST", "/v1/start-at-present", [this](const Call& call) { start_at_present(call); }},
         {"GET", "/v1/orders", [this](const Call& call) { list_orders(call); }},
         {"POST", "/v1/orders", [this](const Call& call) { carry_order(call); }},

@@ -269,6 +269,35 @@ TEST(Gate, AnOpenAtASetTimeNeedsAMeshThatCouldHaveCalledItOff) {
     }
 }
 
+TEST(Gate, AnOpenAtASetTimeAsksForEvidenceAndWaitsForIt) {
+    for (const auto& [evidence_s, report] : {std::pair{594, "1 too late"}, {596, "1 done"}}) {
+        UnitRig gate;
+        const auto step = [&](int time_s, int worked_s) {
+            gate.status.update({{"mesh_time", time_s}, {"evidence_age_s", time_s - worked_s}});
+            gate.step_at({static_cast<double>(time_s)});
+        };
+        gate.add(R"({"action": "open", "start_s": 600})");
+        step(594, 560);
+        EXPECT_EQ(gate.evidence_requests, 0U);
+        step(596, 560);
+        EXPECT_EQ(gate.evidence_requests, 1U);
+        step(600, 560);
+        EXPECT_EQ(gate.moves, Words{});
+        step(601, evidence_s);
+        step(603, evidence_s);
+        EXPECT_EQ(gate.reports, Words{report});
+    }
+}
+
+TEST(Gate, ACloseAtASetTimeNeedsNoEvidence) {
+    UnitRig gate;
+    gate.add(R"({"action": "close", "start_s": 600})");
+    gate.status.update({{"mesh_time", 600}, {"evidence_age_s", 90}});
+    gate.step_at({600});
+    EXPECT_EQ(gate.moves, Words{"close"});
+    EXPECT_EQ(gate.evidence_requests, 0U);
+}
+
 TEST(Gate, ARunningGateRefusesAnOpenThatComesLateAndARestartDoesNotUndoThat) {
     UnitRig gate;
     gate.add("open", aged(61));

@@ -88,7 +88,7 @@ public:
     std::vector<TopicState> others;
     Json status = Json::parse(R"({"node": 4, "name": "Ridge 4", "mesh_time": 10, "stamp_s": 1, "delivered": 0,
         "newest_index": 0, "entries_missing": 0, "caught_up": true, "pause": null, "backlog": 0, "cut_off": false,
-        "voters": [1, 2, 3], "radio": {"neighbours": 3, "slowdown": 1}})");
+        "evidence_age_s": 0, "voters": [1, 2, 3], "radio": {"neighbours": 3, "slowdown": 1}})");
     std::vector<Json> log;
     std::string history = "a";
     std::string boot = "first";
@@ -105,6 +105,7 @@ public:
     std::string state;
     std::string state_reported;  // with the last report
     std::size_t entries_read = 0;
+    std::size_t evidence_requests = 0;
 
 private:
     static std::string option(const std::string& target, const std::string& name) {
@@ -134,6 +135,10 @@ private:
         }
         if (target.starts_with("/v1/state")) {
             state = option(target, "state");
+            return {.status = 200};
+        }
+        if (target == "/v1/renew-evidence") {
+            ++evidence_requests;
             return {.status = 200};
         }
         return method == "POST" ? report(target) : read(target);
