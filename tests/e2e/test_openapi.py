@@ -131,6 +131,7 @@ def test_every_answer_fits_it_and_every_field_of_it_is_answered(named_mesh, oper
             (console, "GET", "/v1/log", {"record": True, "stale": True}), (console, "GET", "/v1/roster", {}),
             (console, "GET", "/v1/nodes", {"wait": True, "stale": True}), (console, "GET", "/metrics", {}),
             (console, "POST", "/v1/sign-off", {}), (console, "POST", "/v1/sign-on", {}),
+            (gate, "POST", "/v1/renew-evidence", {}),
             (gate, "GET", "/v1/inbox", {}), (gate, "POST", "/v1/start-at-present", {})]:
         assert call(node, method, path, **{name: str(value).lower() for name, value in query.items()}).status == 200
     for node in named_mesh.nodes[1:]:
