@@ -1,6 +1,8 @@
 #include "core/time/timekeeper.h"
 
 #include <utility>
+#include <map>
+#include <fmt/core.h>
 
 #include "core/replica/order/view.h"
 
@@ -17,6 +19,7 @@ constexpr Duration settling_time = 3s;
 constexpr Duration echo_patience = 10s;
 constexpr Stamp drift_divisor = 10'000;           // two crystals part by less
 constexpr Stamp any_lead_max = 12s / stamp_tick;  // of a stamp, on the slowest disk
+std::map<const void*, int> ids;
 constexpr std::size_t sightings_max = 32;
 
 }  // namespace
@@ -29,6 +32,7 @@ Timekeeper::Timekeeper(Order& order, const NodeConfig& config, BootId boot, Inst
       is_console_(config.role == Role::console),
       booted_(now),
       coined_at_(now) {
+    ids[this] = (int)config.id;
     order.stamp_by(clock_);
 }
 
@@ -38,6 +42,7 @@ void Timekeeper::look(Instant now, Stamp mesh_time, LogIndex tip, std::size_t ne
     const bool keeps_order_time = roles.source || (roles.voter && order_.membership().source_indexes.empty());
     if (std::exchange(steps_, clock_.steps()) != clock_.steps()) {
         coined_at_ = now;  // a source coins at once
+        if (getenv("F") && roles.applicant && !roles.source) clock_.settle(false);
         in_step_since_ = in_step_since_ ? std::optional{mesh_time} : std::nullopt;
     }
     if (roles.applicant && !roles.source && handshake_.awaits_echo()) {
@@ -56,6 +61,14 @@ void Timekeeper::look(Instant now, Stamp mesh_time, LogIndex tip, std::size_t ne
             return lag_of(clock, OwnSteps::doubted).has_value();
         })) {
         witnessed_ = commit_point();
+    }
+    if (getenv("V")) {
+        static std::map<const void*, std::string> last;
+        std::string s = fmt::format("name {:08x} settled {} echo {} src {} app {} wit {} former", (unsigned)clock_.name(), clock_.is_settled(), handshake_.awaits_echo(), roles.source, roles.applicant, witnessed_ == commit_point());
+        for (auto& l : clock_.former()) s += fmt::format(" {:08x}+{}", (unsigned)l.name, l.lag);
+        s += " ledger";
+        for (auto& c : order_.clocks().clocks()) s += fmt::format(" {:08x}/f{}/{}{}", (unsigned)c.name, c.family, c.first, order_.clocks().is_in_use(c) ? "*" : "");
+        if (last[this] != s) fmt::print(stderr, "T {} n{} {}\n", mesh_time, ids[this], last[this] = s);
     }
     follow_isolation(mesh_time);
     note_tip(now, tip);
