@@ -116,6 +116,9 @@ A safe cure needs the entry to say that lists follow, and a verdict for keyed co
 
 ## What is left
 
-- A node that started at the present goes by one bit: the console had read its whole log. If it starts between two tries that are both on their way, it calls the second `applies`. It has not seen the first, so it acts once.
+- A node that started at the present goes by one bit: the console had read its whole log. If it started between two tries that were both on their way, it called the second `applies`, and so could open a gate after a "close" that it had skipped.
+  A console now withholds the bit if a message that it holds, and that is not yet in order, has the same tag or cancels it. That costs no byte, and no other command anything. It cannot see a try that has yet to reach it.
+  That case is a known issue. Two cures were weighed, and not built. The bit could also mean that the console's commit point is under W old, and a late node distrust it for W after its base. But an idle mesh's commit point is up to 90 s old, so a new gate would refuse every keyed "close" for two minutes.
+  Or each keyed entry carries the low bits of its console's tip, which costs a byte and needs a bound on the console's lag.
 - A console that lacks part of the log cannot set that bit for a UUID, and such a node says `unknown`.
 - Only its own console finds a tag of an earlier release.

@@ -57,8 +57,8 @@ UnitStatus Node::unit(Instant now, NodeId id) {
     UnitStatus status = census.status_of(id, mesh_time);
     EntrySearch search{{.unit = id}, 1, parts.log_.delivered(), 1};
     const bool is_finished = advance(search) == EntrySearch::Progress::finished;
-    if (search.found().empty()) {
-        status.knows_last_command = is_finished && first_index() == 1;
+    if (search.found().empty() || search.has_doubt_within(1)) {
+        status.knows_last_command = is_finished && search.found().empty() && first_index() == 1;
     } else if (auto last =
                    service::unchecked_entry(read(now, search.found().front(), {.proves_all = false}))) {
         status.last_command = parts.fate_of(std::move(*last), id);

@@ -307,6 +307,16 @@ TEST_F(ZoneStory, ARelayListsAnotherUnitsCommandsOnlyFromItsRecordOn) {
     EXPECT_EQ(listed_for(gate, 2, node(6)), std::nullopt);
 }
 
+TEST_F(ZoneStory, ANodeThatLacksAUnitsEarlierZonesNamesNoLastCommand) {
+    send({.targets = {gate}});
+    send({.zone = "south"});
+    relabel({{gate, "spare", {"north"}}});
+    mesh.call(node(6), [](Node& at, Instant now) {
+        EXPECT_FALSE(at.unit(now, gate).last_command.has_value());
+        EXPECT_FALSE(at.unit(now, gate).knows_last_command);
+    });
+}
+
 TEST_F(ZoneStory, AChangeLeavesTheReceiptsOfEarlierCommandsAsTheyWere) {
     mesh.crash(node(5));
     const Mesh::Label close = queue({.zone = "south"});

@@ -101,7 +101,7 @@ std::vector<LogIndex> ZoneStory::binding(NodeId unit) {
 std::optional<std::vector<LogIndex>> ZoneStory::listed_for(NodeId unit, std::uint64_t count, NodeId reader) {
     std::optional<std::vector<LogIndex>> listed;
     mesh.call(reader, [&](Node& at, Instant now) {
-        EntrySearch search{{.unit = unit}, 1, at.status(now).delivered, count, EntrySearch::Doubts::found};
+        EntrySearch search{{.unit = unit}, 1, at.status(now).delivered, count};
         ASSERT_EQ(at.advance(search), EntrySearch::Progress::finished);
         listed = search.has_doubt_within(count) ? std::nullopt : std::optional{search.found()};
     });

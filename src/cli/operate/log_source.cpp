@@ -240,7 +240,7 @@ LogExtent read_saved_log(StoppedNode& folder, const LogRange& range, Output& out
         filter.is_empty()) {
         hand_over(std::views::iota(std::clamp(first, last + 1 - count, last + 1), last + 1));
     } else {
-        EntrySearch search{filter, first, last, count, EntrySearch::Doubts::found};
+        EntrySearch search{filter, first, last, count};
         log.finish(search);
         hand_over(search.found() | std::views::reverse);
     }

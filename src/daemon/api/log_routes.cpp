@@ -133,8 +133,7 @@ void LogRoutes::choose_start(Reader& reader, std::optional<std::uint64_t> tail) 
     const LogIndex first = reader.next.value_or(host_.node().first_index());
     const LogIndex last = host_.delivered();
     if (!reader.filter.is_empty() && first >= host_.node().first_index() && first <= last) {
-        reader.search.emplace(reader.filter, first, last, tail.value_or(no_limit),
-                              EntrySearch::Doubts::found);
+        reader.search.emplace(reader.filter, first, last, tail.value_or(no_limit));
         reader.searched_through = last;
         reader.next = first;
     } else if (tail) {

@@ -58,13 +58,12 @@ std::optional<std::string> EntryFilter::fault(const NodeRoster& roster) const {
         fmt::underlying(*unit));
 }
 
-EntrySearch::EntrySearch(EntryFilter filter, LogIndex first, LogIndex last, std::uint64_t count_max,
-                         Doubts doubts)
-    : filter_(std::move(filter)), first_(first), last_(last), count_left_(count_max), doubts_(doubts) {}
+EntrySearch::EntrySearch(EntryFilter filter, LogIndex first, LogIndex last, std::uint64_t count_max)
+    : filter_(std::move(filter)), first_(first), last_(last), count_left_(count_max) {}
 
 void EntrySearch::begin(const Log& log, const NodeRoster& roster) {
     std::vector<NameKey> keys = keys_to_follow(filter_, roster);
-    if (doubts_ == Doubts::found && filter_.subject.empty() && filter_.fault(roster)) {
+    if (filter_.subject.empty() && filter_.fault(roster)) {
         std::ranges::copy(log.zones_named(), std::back_inserter(keys));
     }
     for (const NameKey key : keys) {
@@ -76,7 +75,7 @@ bool EntrySearch::judge(const Entry& entry, const NodeRoster& roster) {
     if (filter_.unit && !roster.can_tell(entry)) {
         return false;
     }
-    if (doubts_ == Doubts::found && filter_.doubts(entry, roster)) {
+    if (filter_.doubts(entry, roster)) {
         sure_ = 0;
     } else if (!filter_.matches(entry, roster)) {
         return true;

@@ -35,14 +35,9 @@ public:
         damaged,  // it waits for an entry that is being refilled, or for a record of the roster
     };
 
-    enum class Doubts : std::uint8_t {
-        found,    // an entry that the filter doubts counts as a match
-        ignored,  // it goes by this node's own roster and dates
-    };
-
-    // Seeks the newest `count_max` entries from `first` to `last`. The filter is not empty.
-    EntrySearch(EntryFilter filter, LogIndex first, LogIndex last, std::uint64_t count_max,
-                Doubts doubts = Doubts::ignored);
+    // Seeks the newest `count_max` entries from `first` to `last`. The filter is not empty. An entry that it
+    // doubts counts as a match.
+    EntrySearch(EntryFilter filter, LogIndex first, LogIndex last, std::uint64_t count_max);
 
     // Reads a few milliseconds' worth.
     [[nodiscard]] Progress advance(Log& log, const NodeRoster& roster);
@@ -61,7 +56,6 @@ private:
     LogIndex first_;
     LogIndex last_;
     std::uint64_t count_left_;
-    Doubts doubts_;
     std::optional<std::uint64_t> sure_;  // matches before the oldest doubt
     std::map<NameKey, LogIndex> next_;   // no later entry with that key is still unread
     std::vector<LogIndex> found_;

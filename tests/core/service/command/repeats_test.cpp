@@ -3,6 +3,7 @@
 
 #include "core/service/proof/proof.h"
 #include "core/support/log_rig.h"
+#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -129,6 +130,17 @@ TEST_F(Repeat, ANodeThatStartedLateGoesByTheConsolesWordOrSaysUnknown) {
     EXPECT_EQ(judged(tagged(close, {.hash = 1, .is_checked = true})), applies);
     EXPECT_EQ(judged(tagged(close, {.hash = 1})), repeat);
     EXPECT_EQ(judged(sent_to({gate})), applies);
+}
+
+// The first try had yet to reach the retry's console, whose word does not say how far it had read.
+TEST_F(Repeat, ANodeThatSkippedATryWhichTheConsoleNeverHeardDoesNotActOnTheRetry) {
+    const Entry each_try = tagged(close, {.hash = 1, .is_checked = true});
+    LogRig mesh;
+    mesh.append(each_try);
+    mesh.sync();
+    node.log->jump_to(mesh.log->tip());
+    node.log->start_at_present();
+    expect_open_bug([&] { EXPECT_NE(judged(each_try), applies); });
 }
 
 TEST_F(Repeat, DamageChangesNoVerdict) {
