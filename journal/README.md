@@ -52,7 +52,7 @@ Older topics say *parcel* for message, *piece* for fragment, *mark* for watermar
 | [Two spellings of one name](look-alike-names.md) | `provision` refuses a second spelling. More folding would have changed old commands' targets. |
 | [Reading tables](tables.md) | One strict reader finds the delimiter and the header together, and refuses what is ambiguous. |
 | [Receipts](receipts.md) | Unicast in free air, and otherwise riding on data frames. A flood for each broke the budget. |
-| [Proven receipts, and a nonce for each installation](installation-nonces.md) | A MAC and a nonce replace the hold of 3 s. Confirming is about 2 s quicker, and still misses its target. |
+| [Proven receipts, and a nonce for each installation](installation-nonces.md) | A MAC and a nonce replace the hold of 3 s, but for used cards on machines with no serial. Confirming is about 2 s quicker, and still misses its target. |
 | [Two units with one id](twins.md) | Running twins prove it by answering each other. Nonces were added later. |
 | [The table of units](census.md) | A census along a tree, only while somebody looks. An open table breaks the idle bound. |
 | [The census keeps what it has acknowledged](census-custody.md) | Slow down, and never drop. A ring of 1,532 is heard whole, where 777 were. |

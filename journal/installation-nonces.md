@@ -44,7 +44,22 @@ A node saves *which* identity it has introduced, so a copy introduced itself wit
 
 **The price:** a card that is moved to a new board looks like a copy whose original is off. It is disputed until it gets a bundle from `--replace`. So is a unit whose bootloader changes its serial.
 
-**What remains:** machines with no serial, or all with the same one, keep the wrong first "done". So does one pair of boards in 65,536. A card that was copied before its first introduction shows only once both units are heard.
+A card that was copied before its first introduction shows only once both units are heard.
+
+## Machines with no serial
+
+They kept the wrong first "done", which 2.0.0 had prevented. These were weighed on paper.
+
+| option | verdict |
+| --- | --- |
+| mix in a built-in network address | A driver may load after the node, and a dongle may be unplugged, which would dispute a sound unit. Containers have none, so something else is still needed. |
+| a census of boots after each power cut | It is called 5 to 20 s after the order resumes, or minutes later under load. The first commands after a cut come before it. |
+| hold every boot's first "done" | It costs boards with serials 3 s for nothing. |
+| **hold it only where the nonce may be shared** | Chosen. That is a card that has run before, on a machine with no serial. A card's first boot has just drawn its nonce. |
+
+The hold is that of 2.0.0, unchanged. The unit asks for it by one bit of its boot tag, which keeps 15 for the boot, so no receipt grows.
+**The price:** on such a machine, the first "done" after its restart or the console's takes up to 3 s longer, or 15 s if it restarts again within 30 s of a receipt.
+A copy that gives no receipt in those 3 s is one that nobody has heard. Boards that report one serial, and one pair in 65,536, pass for one board until both have answered.
 
 ## The wrong guess: four bytes are free
 

@@ -1,6 +1,7 @@
 #include "bundle/installation_nonce.h"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <charconv>
 #include <fstream>
@@ -69,20 +70,28 @@ std::uint64_t number_of_card(const fs::path& bundle, const fs::path& data) {
     return drawn;
 }
 
-// Zero if it has no serial.
+// Zero if it has no serial. A board that was given none may show zeros.
 std::uint64_t number_of_board(const fs::path& serial) {
     std::ifstream file{serial, std::ios::binary};
     std::uint64_t number = 0;
+    bool is_blank = true;
     for (char byte = 0; file.get(byte);) {
+        is_blank = is_blank && (byte == '0' || byte == 0);
         number = Random{Seed{number ^ static_cast<unsigned char>(byte)}}.next();
     }
-    return number;
+    return is_blank ? 0 : number;
 }
 
 }  // namespace
 
 InstallationNonce installation_nonce(const fs::path& bundle, const fs::path& data, const fs::path& serial) {
     return static_cast<InstallationNonce>(number_of_card(bundle, data) ^ number_of_board(serial));
+}
+
+bool may_share_nonce(const fs::path& bundle, const fs::path& data, const fs::path& serial) {
+    // A read-only bundle gives its birth as the nonce, which an image keeps.
+    const bool is_drawn = !marked_in(data) && !marked_in(bundle) && ::access(bundle.c_str(), W_OK) == 0;
+    return !is_drawn && number_of_board(serial) == 0;
 }
 
 }  // namespace emberline

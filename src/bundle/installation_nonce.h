@@ -17,4 +17,9 @@ inline constexpr const char* board_serial_file = "/proc/device-tree/serial-numbe
                                                    const std::filesystem::path& data,
                                                    const std::filesystem::path& serial = board_serial_file);
 
+// Whether a copy of this card could have the same nonce: the card has run before, and the board has no
+// serial. Ask before installation_nonce(), which marks the card.
+[[nodiscard]] bool may_share_nonce(const std::filesystem::path& bundle, const std::filesystem::path& data,
+                                   const std::filesystem::path& serial = board_serial_file);
+
 }  // namespace emberline

@@ -71,7 +71,7 @@ UnitStatus Node::unit(Instant now, NodeId id) {
 Receipts::Host Node::Parts::receipts_host() {
     return {{.self = config_.id,
              .installation = config_.installation,
-             .boot = tag_of(boot_),
+             .boot = tag_of(boot_, config_.may_be_copy),
              .roster = roster_,
              .log = log_,
              .writes = writes_,
@@ -102,7 +102,8 @@ std::optional<ReceiptDesk::Host> Node::Parts::desk_host() {
                                      hear_boot(target, sheet);
                                      unit_watch_.hear_receipt(transport_->mesh_time(latest_), target, sheet);
                                  },
-                             .disputed = [this] { return unit_watch_.distrusted(); }};
+                             .disputed = [this] { return unit_watch_.distrusted(); },
+                             .now = [this] { return latest_; }};
 }
 
 UnitWatch::Host Node::Parts::unit_watch_host() {

@@ -67,6 +67,7 @@ void run_daemon(const DaemonOptions& options, const ListeningHandler& on_listeni
 
     // All that a wrong option can fail comes before a founder's entry is spent.
     DataFolder folder{options.bundle, options.data};
+    folder.bundle.config.may_be_copy = may_share_nonce(options.bundle, options.data);
     folder.bundle.config.installation = installation_nonce(options.bundle, options.data);
     const NodeConfig& config = folder.bundle.config;
     require_authority(config.credentials);

@@ -26,6 +26,7 @@ SimulationOptions provisioned(const Scenario& scenario, MeshOptions options) {
         configs = provision_run(scenario);
     }
     for (const Spare& spare : options.spares) {
+        configs[scenario.index_of(spare.copy_of)].may_be_copy |= spare.is_copied_card;
         configs.push_back(configs[scenario.index_of(spare.copy_of)]);
         if (!spare.is_copied_card) {
             configs.back().installation = static_cast<InstallationNonce>(configs.size());

@@ -38,6 +38,31 @@ def test_a_stolen_relay_cannot_give_the_receipt_of_a_gate_that_is_off(mesh: Live
         assert (answer.status, answer.json["receipts"][0]["state"]) == (504, "unknown")
 
 
+def test_of_receipts_that_differ_across_a_swap_the_first_outcome_stands(mesh: LiveMesh, cli) -> None:
+    console, old = mesh.consoles[0], mesh.relays[0]
+    sent = [console.send(text, targets=old.id, wait="delivered") for text in (b"open", b"close", b"lock")]
+
+    def states() -> list[str]:
+        return [console.command(one)["receipts"][0]["state"] for one in sent]
+
+    for one, outcome in zip(sent, ["failed", "done"]):
+        report(old, one["index"], outcome)
+    eventually(lambda: states() == ["failed", "done", "delivered"])
+    old.stop()
+    cli("provision", "nodes.csv", "--replace", old.id)
+    new = second_unit(mesh, old)
+    try:
+        new.start()
+        console.send(b"are you on", targets=new.id, wait="delivered")
+        for one, outcome in zip(sent, ["done", "failed", "done"]):
+            report(new, one["index"], outcome)
+        eventually(lambda: states()[2] == "done")
+        assert receipt_after_done(console, new) == "done"
+        assert states() == ["failed", "done", "done"] and not console.status()["disputed"]
+    finally:
+        new.kill()
+
+
 def test_a_replaced_unit_does_not_confirm_for_its_replacement(mesh: LiveMesh, cli) -> None:
     console, old = mesh.consoles[0], mesh.relays[0]
     assert receipt_after_done(console, old) == "done"

@@ -42,6 +42,22 @@ TEST(InstallationNonce, CopiesOfAUsedBundleDiffer) {
     EXPECT_GE(nonces.size(), 3U) << "two may be the same by chance";
 }
 
+TEST(InstallationNonce, OnlyAUsedCardOnABoardWithNoSerialMayShareIt) {
+    const ScratchFolder card;
+    const fs::path bundle = emptied(card / "bundle");
+    const fs::path data = emptied(card / "data");
+    std::ofstream{card / "serial"} << "10000000c0ffee";
+    std::ofstream{card / "blank"} << "0000000000000000" << '\0';
+    EXPECT_FALSE(may_share_nonce(bundle, data, card / "no-serial"));
+    for (const fs::path& lost : {data, bundle}) {
+        std::ignore = installation_nonce(bundle, data);
+        emptied(lost);
+        EXPECT_TRUE(may_share_nonce(bundle, data, card / "no-serial"));
+        EXPECT_TRUE(may_share_nonce(bundle, data, card / "blank"));
+        EXPECT_FALSE(may_share_nonce(bundle, data, card / "serial"));
+    }
+}
+
 TEST(InstallationNonce, OneUsedCardHasANonceForEachBoard) {
     const ScratchFolder card;
     const fs::path bundle = emptied(card / "bundle");

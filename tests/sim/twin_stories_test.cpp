@@ -1,7 +1,6 @@
 // One bundle runs on two units, as when a replaced unit was left on.
 #include "sim/simulated_register.h"
 #include "sim/stories.h"
-#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -244,7 +243,7 @@ TEST(TwinStory, NorDoesItsOriginalAsSoonAsTheOrderResumes) {
 }
 
 // On machines with no serial they have one nonce, so they show only once both have answered.
-TEST(TwinStory, OpenBugNorDoCopiesOfOneUsedCard) {
+TEST(TwinStory, NorDoCopiesOfOneUsedCard) {
     const NodeId gate = furthest_relay(false);
     Mesh mesh{twin_field(), {.spares = {{gate, place_of(node(2)), true}}}};
     mesh.run_for(20s);
@@ -254,11 +253,37 @@ TEST(TwinStory, OpenBugNorDoCopiesOfOneUsedCard) {
     ASSERT_TRUE(mesh.run_until([&] { return mesh.status(twin).delivered == 1; }, 10s));
     report(mesh, twin, 1, Outcome::done);
     const TrueTime reported = mesh.now();
-    const bool was_done = mesh.run_until([&] { return receipt_of(mesh, close) == ReceiptState::done; }, 20s);
-    expect_open_bug([&] { EXPECT_FALSE(was_done); });
+    EXPECT_FALSE(mesh.run_until([&] { return receipt_of(mesh, close) == ReceiptState::done; }, 20s));
     mesh.run_for(reported + 20s - mesh.now());
     EXPECT_THAT(mesh.status(node(1)).twins, ElementsAre(gate));
     EXPECT_EQ(receipt_of(mesh, close), ReceiptState::disputed);
+}
+
+TEST(TwinStory, NorDoTheyAsSoonAsTheOrderResumes) {
+    const NodeId gate = furthest_relay(false);
+    Mesh mesh{twin_field(), {.spares = {{gate, place_of(node(2)), true}}}};
+    mesh.run_for(3min);
+    restart_with_a_copied_card(mesh);
+    const Mesh::Label close =
+        mesh.submit(node(1), Submission{.payload = {'c'}, .expiry = std::nullopt, .targets = {gate}});
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(twin).delivered == 1; }, 75s));
+    report(mesh, twin, 1, Outcome::done);
+    EXPECT_FALSE(mesh.run_until([&] { return receipt_of(mesh, close) == ReceiptState::done; }, 20s));
+    EXPECT_EQ(receipt_of(mesh, close), ReceiptState::disputed);
+}
+
+TEST(TwinStory, AUsedCardThatRunsOnceWaitsOnlyWithItsFirstDone) {
+    const NodeId gate = furthest_relay(false);
+    Mesh mesh{twin_field(), {.spares = {{gate, place_of(node(2)), true}}}};
+    mesh.run_for(3min);
+    for (const LogIndex index : {1U, 2U}) {
+        const Mesh::Label close = mesh.submit(node(1), Submission{.payload = {'c'}, .targets = {gate}});
+        ASSERT_TRUE(mesh.run_until([&] { return mesh.status(gate).delivered == index; }, 10s));
+        report(mesh, gate, index, Outcome::done);
+        const auto is_done = [&] { return receipt_of(mesh, close) == ReceiptState::done; };
+        EXPECT_EQ(mesh.run_until(is_done, 2900ms), index == 2);
+        EXPECT_TRUE(mesh.run_until(is_done, 5s));
+    }
 }
 
 TEST(TwinStory, OneThatNobodyHadHeardRaisesTheAlarmWhenItArrives) {

@@ -15,10 +15,14 @@ using ByteView = std::span<const std::uint8_t>;
 
 enum class NodeId : std::uint16_t {};  // 1 to 65535
 inline constexpr NodeId no_node{0};
-enum class BootId : std::uint64_t {};   // one run of one node, drawn at random
-enum class BootTag : std::uint16_t {};  // tells nearly any two boots of one node apart
-constexpr BootTag tag_of(BootId boot) {
-    return static_cast<BootTag>(static_cast<std::uint64_t>(boot) % 0xffff + 1);
+enum class BootId : std::uint64_t {};  // one run of one node, drawn at random
+// Tells nearly any two boots of one node apart. Its top bit is NodeConfig::may_be_copy.
+enum class BootTag : std::uint16_t {};
+constexpr BootTag tag_of(BootId boot, bool is_in_doubt = false) {
+    return static_cast<BootTag>(static_cast<std::uint64_t>(boot) % 0x7fff + 1 + (is_in_doubt ? 0x8000 : 0));
+}
+constexpr bool may_be_copy(BootTag tag) {
+    return static_cast<std::uint16_t>(tag) >= 0x8000;
 }
 enum class MeshId : std::uint64_t {};
 using MeshKey = std::array<std::uint8_t, 16>;

@@ -52,6 +52,7 @@ struct NodeConfig {
 
     [[nodiscard]] std::size_t mesh_size() const { return nodes_at_founding + nodes_added; }
     InstallationNonce installation{};  // in no bundle: the host draws and keeps it
+    bool may_be_copy = false;          // another unit may have that nonce too
 };
 
 }  // namespace emberline

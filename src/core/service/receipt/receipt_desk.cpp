@@ -37,12 +37,29 @@ void ReceiptDesk::hear(NodeId target, ReceiptSheet sheet) {
 void ReceiptDesk::on_log_changed() {
     for (const auto& [target, sheet] : inbox_.take(host_.log, &host_.book)) {
         host_.on_proven(target, sheet);
+        hold_.hear(host_.now(), target, sheet, host_.log.first_live());
         enter(target, sheet);
     }
 }
 
-void ReceiptDesk::enter(NodeId target, const ReceiptSheet& sheet) {
-    enter_receipts(host_.book, target, sheet, std::ranges::count(host_.disputed(), target) > 0);
+void ReceiptDesk::enter(NodeId target, ReceiptSheet sheet) {
+    const bool is_disputed = std::ranges::count(host_.disputed(), target) > 0;
+    std::erase_if(sheet.outcomes, [&](const EntryOutcome& reported) {
+        return reported.outcome == Outcome::done && !is_disputed && hold_.hold(target, reported.index);
+    });
+    enter_receipts(host_.book, target, sheet, is_disputed);
+}
+
+std::optional<Instant> ReceiptDesk::next_deadline() const {
+    return earliest({requests_.next_deadline(), hold_.next_deadline()});
+}
+
+void ReceiptDesk::release_held() {
+    if (hold_.next_deadline()) {
+        for (auto& [target, sheet] : hold_.release(host_.now(), host_.disputed())) {
+            enter(target, std::move(sheet));
+        }
+    }
 }
 
 // A sheet may have come before its command had an index, and its target will not flood it again.
@@ -61,6 +78,9 @@ void ReceiptDesk::watch(Instant now) {
         }
         if (is_proven_to(host_.self, host_.keys(open.target), host_.log.entry_store().hash_at(sheet->through),
                          *sheet)) {
+            if (!hold_.has_heard(open.target)) {
+                hold_.hear(now, open.target, *sheet, host_.log.first_live());
+            }
             enter(open.target, *sheet);
         }
         sheet.reset();
@@ -80,6 +100,7 @@ void enter_receipts(CommandBook& book, NodeId target, const ReceiptSheet& sheet,
 
 void ReceiptDesk::follow_disputes(Stamp since) {
     on_log_changed();  // a key may have become known
+    release_held();
     if (std::exchange(disputed_, host_.disputed()) == disputed_) {
         return;
     }

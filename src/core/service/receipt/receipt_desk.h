@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/service/receipt/done_hold.h"
 #include "core/service/receipt/receipt_inbox.h"
 #include "core/service/receipt/receipt_request.h"
 
@@ -23,6 +24,7 @@ public:
         std::function<void(NodeId, const ReceiptSheet&)> on_proven;
         // The ids that two units have. Their "done" proves nothing.
         std::function<std::vector<NodeId>()> disputed;
+        std::function<Instant()> now;
     };
 
     explicit ReceiptDesk(Host host) : host_(std::move(host)), inbox_(host_.self, host_.keys) {}
@@ -36,16 +38,18 @@ public:
 
     // A command of this console may now be waiting for a receipt.
     void watch(Instant now);
-    [[nodiscard]] std::optional<Instant> next_deadline() const { return requests_.next_deadline(); }
+    [[nodiscard]] std::optional<Instant> next_deadline() const;
+    void release_held();
     // `excess` is that of the FloodPace.
     [[nodiscard]] ReceiptRequest take_request(Instant now, Duration excess);
 
 private:
-    void enter(NodeId target, const ReceiptSheet& sheet);
+    void enter(NodeId target, ReceiptSheet sheet);
 
     Host host_;
     ReceiptInbox inbox_;
     ReceiptRequests requests_;
+    DoneHold hold_;
     std::vector<NodeId> disputed_;
 };
 

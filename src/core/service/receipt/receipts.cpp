@@ -75,6 +75,9 @@ void Receipts::on_timer(Instant now) {
     if (const std::optional<Notice> notice = writer_.take_notice(now, unicast, &board_, pace_)) {
         offer(now, board_.in_history(*notice));
     }
+    if (desk_) {
+        desk_->release_held();
+    }
     if (const ReceiptRequest overdue = desk_ ? desk_->take_request(now, pace_.excess(now)) : ReceiptRequest{};
         !overdue.empty()) {
         board_.post_request(host_.unit.self, overdue);

@@ -41,7 +41,7 @@ void DuplicateIds::hear_hello(Stamp mesh_time, NodeId sender, BootId boot) {
 
 void DuplicateIds::hear_receipts(Stamp mesh_time, NodeId target, BootTag tag) {
     if (target == self_) {
-        if (tag != tag_of(boot_)) {
+        if (tag != tag_of(boot_, may_be_copy(tag))) {
             post(mesh_time, self_, Kind::answer);
         }
         return;
