@@ -49,6 +49,14 @@ The rest has no counterpart, since somebody had to walk. It was measured on the 
 While all records were urgent, the last took 7.0, 7.8 and 6.9 s, so sending them one at a time costs nothing.
 Every node keeps every record for good, also as a notice. A mesh with hundreds of records is untried on 600 nodes.
 
+## Changes that the log lacks
+
+A unit that was added with no console was called "Added", with exit code 0, and its zone was confirmed without it. No console can know of it, so only the answer of `provision` can be mended.
+Refusing outright would stop a crew from making a bundle in the office. So the bundle is written, and the unit is `pending`, with exit code 4, on every run until a console has shown it in the log. A unit with no zone bears on no confirmation, and ends with 0.
+
+`go-on` gave up records that only the lost voters had. An alarm at the nodes is impossible, since the survivors never saw them. But `go-on` runs where the register is, which has them signed, so it hands them to the console again.
+That includes enrolments that the register has seen in the log, since a dead unit cannot repeat its own. A change of key needs a census and a whole log, so `go-on` leaves that to `revoke`, and ends with 4.
+
 ## The leads
 
 A rezoned unit on a one-way link, damage around a change, and two copies of the register are now stories in `tests/sim/roster_stories_test.cpp`, and all hold. The outdated console on a slowed radio went with that mode.

@@ -15,6 +15,7 @@
 #include "field/founders.h"
 #include "field/founding_folder.h"
 #include "field/naming.h"
+#include "field/roster_records.h"
 
 namespace emberline {
 namespace {
@@ -271,6 +272,7 @@ Provisioned extend_mesh(const Roster& roster, std::span<const NodeId> replace, c
                        .founders = founders_of(known.mesh.config),
                        .added = {told.added.begin(), told.added.end()},
                        .replaced = {told.replaced.begin(), told.replaced.end()},
+                       .pending = pending_members(roster, known),
                        .registered = known.roles.size() - known.retired.size(),
                        .to_install = {told.renewed.begin(), told.renewed.end()},
                        .new_tokens = {told.new_tokens.begin(), told.new_tokens.end()},

@@ -19,6 +19,7 @@ struct Provisioned {
     std::vector<NodeId> founders;
     std::vector<NodeId> added;
     std::vector<NodeId> replaced;
+    std::vector<NodeId> pending;      // on the roster with zones, and not known to be in the mesh's log
     std::vector<NodeId> skipped;      // on the roster, with ids that the mesh had already
     std::size_t registered = 0;       // all the nodes that the mesh now has
     std::vector<NodeId> to_install;   // consoles of an earlier release, whose bundles have changed

@@ -47,13 +47,13 @@ std::set<NodeId> all_ids(const Register& known) {
     return ids;
 }
 
-// Those that the mesh's roster has or has had, with the register's open orders.
-std::set<NodeId> listed_ids(const Register& known) {
+// Those that the mesh's roster has or has had, with that many of the register's orders.
+std::set<NodeId> listed_ids(const Register& known, std::size_t orders) {
     std::set<NodeId> ids = known.history.strangers;
     ids.insert(known.mesh.config.roster.begin(), known.mesh.config.roster.end());
     std::ranges::copy(std::views::keys(known.history.readers),
                       std::inserter(ids, ids.end()));  // enrolled, or retired
-    for (const Bytes& bytes : known.history.orders) {
+    for (const Bytes& bytes : known.history.orders | std::views::take(orders)) {
         const UnitRecord order = read_order_as<UnitRecord>(bytes).value();
         for (const Amendment& amendment : order.amended) {
             ids.insert(amendment.label.id);
@@ -109,6 +109,32 @@ std::vector<NodeId> consoles_with_spares(const MeshRecords& records, const Regis
     return ids;
 }
 
+std::vector<NodeId> pending_members(const Roster& roster, const Register& known) {
+    const std::set<NodeId> listed = listed_ids(known, known.history.confirmed);
+    std::vector<NodeId> ids;
+    for (const Unit& unit : roster.units) {
+        if (!listed.contains(unit.id) && !known.names.label_of(unit.id).zones.empty()) {
+            ids.push_back(unit.id);
+        }
+    }
+    return ids;
+}
+
+std::vector<Bytes> lost_enrolments(const MeshRecords& records, const Register& known) {
+    const RosterLog roster = present_roster(records, known);
+    std::vector<Bytes> lost;
+    for (const auto& [id, bytes] : known.history.enrolments) {
+        const Enrolment enrolment = read_order_as<Enrolment>(bytes).value();
+        const auto seen = known.history.readers.find(id);
+        // A spare for a retired id has that generation before it has come on.
+        if (seen != known.history.readers.end() && seen->second == enrolment.incarnation.generation &&
+            !roster.holder(id).is_retired && roster.would_count(enrolment)) {
+            lost.push_back(bytes);
+        }
+    }
+    return lost;
+}
+
 void order_labels(const Roster& roster, bool renames, const MeshRecords& records, Register& known) {
     if (renames && lacks_earlier_names(records, known)) {
         require_whole_roster(roster, known);
@@ -121,7 +147,7 @@ void order_labels(const Roster& roster, bool renames, const MeshRecords& records
     std::set<NodeId> ids = all_ids(known);
     const std::vector<NodeId> fixed(renames ? ids.end() : ids.begin(), ids.end());
     const Directory wanted = name_units(coming.directory(), roster, fixed).directory;
-    const std::set<NodeId> listed = listed_ids(known);
+    const std::set<NodeId> listed = listed_ids(known, known.history.orders.size());
     std::ranges::transform(roster.units, std::inserter(ids, ids.end()), &Unit::id);
     for (const NodeId id : ids) {
         change.labels.push_back(wanted.label_of(id));

@@ -26,6 +26,12 @@ void learn(const MeshRecords& records, Register& known);
 // Those that are still in, although the register has issued a replacement.
 [[nodiscard]] std::vector<NodeId> consoles_with_spares(const MeshRecords& records, const Register& known);
 
+// The units of `roster` that have zones, and that the mesh has not been seen to list. No zone awaits them.
+[[nodiscard]] std::vector<NodeId> pending_members(const Roster& roster, const Register& known);
+
+// Signed: the enrolments that the mesh once had, which still count, and that it lacks now.
+[[nodiscard]] std::vector<Bytes> lost_enrolments(const MeshRecords& records, const Register& known);
+
 // Signs the records that list every unit of the register and of `roster`, so that one is missed even if it
 // never comes on. Those that the register has already keep their labels, unless `renames`.
 void order_labels(const Roster& roster, bool renames, const MeshRecords& records, Register& known);

@@ -2,7 +2,7 @@
 
 #include "cli/frame/wording.h"
 #include "tools/commands.h"
-#include "tools/order_desk.h"
+#include "tools/roster_change.h"
 
 namespace emberline {
 namespace {
@@ -172,17 +172,22 @@ ExitCode go_on(const GoOnOptions& options, Output& output) {
         return false;
     };
     const bool done = desk.wait_until(has_gone_on, output);
+    const std::string left = done ? restore_roster(desk, output) : "";
     const nlohmann::json& status = desk.status();
     output.result(
-        {{"done", done}, {"view", status.at("view")}, {"voters", status.at("voters")}},
+        {{"done", done},
+         {"lacks_orders", !left.empty()},
+         {"view", status.at("view")},
+         {"voters", status.at("voters")}},
         done ? fmt::format("The mesh goes on, in view {}, with the voters {}. Other nodes fill the empty "
                            "seats.\nA unit that was lost with the missing voters raises an alarm when it "
                            "returns, if its "
-                           "log went further. Then export that log, and empty its data folder.",
-                           status.at("view").dump(), listed(nodes_in(status, "voters")))
+                           "log went further. Then export that log, and empty its data folder.{}",
+                           status.at("view").dump(), listed(nodes_in(status, "voters")),
+                           left.empty() ? "" : "\nThe mesh goes on, but " + left)
              : "The order stands, but needs every other voter to answer. " +
                    printable(status.value("summary", "")));
-    return done ? ExitCode::ok : ExitCode::undecided;
+    return done && left.empty() ? ExitCode::ok : ExitCode::undecided;
 }
 
 }  // namespace

@@ -40,9 +40,15 @@ std::string describe_extension(const Provisioned& done, const std::string& folde
     std::string words =
         fmt::format("Mesh {} in {} has {}.\n", hex_name(done.mesh), folder, counted(done.registered, "node"));
     if (!done.added.empty()) {
-        words += fmt::format("Added: {}.\n", listed(done.added));
+        words += fmt::format("{}: {}.\n", is_change ? "Added" : "New bundles", listed(done.added));
     }
-    if (!done.added.empty() && !is_change) {
+    if (!done.pending.empty()) {
+        words += fmt::format(
+            "NOT YET IN THEIR ZONES, as far as this register knows: {}. Until one is switched on, its zone "
+            "is "
+            "confirmed without it.\nTo finish, run this again with a console, by --data or --url.\n",
+            listed(done.pending));
+    } else if (!done.added.empty() && !is_change) {
         words +=
             "The mesh learns of each when it is switched on. To have it miss one that never is, run this "
             "again with --rename, at a console.\n";
@@ -66,7 +72,7 @@ std::string describe_extension(const Provisioned& done, const std::string& folde
             "bundle.\n",
             listed(done.skipped));
     }
-    if (done.added.empty() && done.replaced.empty()) {
+    if (done.added.empty() && done.replaced.empty() && done.pending.empty()) {
         words += "Every node on the roster has its bundle already. For a new mesh, give a new --out.\n";
     }
     return words;
@@ -192,13 +198,20 @@ ExitCode run_provision(const ProvisionOptions& options, Output& output) {
     const bool is_change =
         !founding && (options.rename || !options.retire.empty() || options.desk.node.is_named());
     RosterChanged changed;
-    const auto tell = [&](const Provisioned& done) {
+    bool is_pending = false;
+    const auto tell = [&](Provisioned done) {
+        if (is_change) {
+            done.pending.clear();  // the log lists them all, even if a change of key is still open
+        }
+        // A swap is not held up by an earlier run's units.
+        is_pending = !done.pending.empty() && (done.replaced.empty() || !done.added.empty());
         output.result(
             {{"mesh", hex_name(done.mesh)},
              {"folder", options.desk.folder.string()},
              {"founded", founding},
              {"founders", done.founders},
              {"added", done.added},
+             {"pending", done.pending},
              {"replaced", done.replaced},
              {"renamed", changed.renamed},
              {"retired", changed.retired},
@@ -225,7 +238,7 @@ ExitCode run_provision(const ProvisionOptions& options, Output& output) {
         }
         extend_mesh(roster, options.replace, options.desk.folder, progress, tell);
     }
-    return ExitCode::ok;
+    return is_pending ? ExitCode::undecided : ExitCode::ok;
 }
 
 }  // namespace

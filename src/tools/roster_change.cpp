@@ -38,6 +38,18 @@ AdminHistory sign(const OrderDeskOptions& options, const OrderDesk& desk, const 
     return known.history;
 }
 
+// An order to go on may have given them up, and a unit that is dead by now cannot send its own again.
+bool restore_enrolments(OrderDesk& desk, Output& output) {
+    const auto has_all = [&desk] {
+        const std::vector<Bytes> lost = lost_enrolments(desk.records(), desk.known());
+        if (desk.status().at("orders").at("carrying") == false) {
+            std::ranges::for_each(lost, [&](const Bytes& record) { desk.hand_over(record); });
+        }
+        return lost.empty();
+    };
+    return desk.wait_until(has_all, output);
+}
+
 RosterChanged changes_after(std::size_t orders, const MeshRecords& records) {
     std::set<NodeId> renamed;
     std::set<NodeId> retired;
@@ -80,12 +92,50 @@ RosterChanged change_roster(const OrderDeskOptions& options, const Roster& roste
     if (!desk.see_through(history, false, output)) {
         give_up("The change is signed, but not yet in force.");
     }
+    if (!restore_enrolments(desk, output)) {
+        give_up("The mesh lacks units that it once had.");
+    }
     const RegisterLock lock{options.folder};
     const MeshRecords after = desk.records();
     Register known = lock.read();
     desk.inform(known, after);
     lock.write(known);
     return changes_after(before.orders.size(), after);
+}
+
+std::string restore_roster(OrderDesk& desk, Output& output) {
+    AdminHistory history = desk.known().history;
+    MeshRecords records;
+    const auto lacks_none = [&] {
+        records = desk.records();
+        return records.orders.size() >= history.orders.size() &&
+               lost_enrolments(records, desk.known()).empty();
+    };
+    const bool knows =
+        desk.wait_until([&] { return lacks_none() || desk.status().at("caught_up") == true; }, output);
+    if (lacks_none()) {
+        return {};
+    }
+    // Orders count in sequence, and one that changes the key needs all of `revoke`'s care.
+    if (newest_key(history) > records.orders.size()) {
+        return "it LACKS A REVOCATION or a change of key. At a console, run `emberline revoke` with no id, "
+               "and "
+               "then `emberline provision ROSTER --rename`.";
+    }
+    std::string obstacle;
+    try {
+        desk.require_carrier({});
+        if (knows && desk.see_through(history, false, output) && restore_enrolments(desk, output)) {
+            output.note("The changes of the roster that the log lacked are in force again.");
+            return {};
+        }
+    } catch (const InputError& refusal) {
+        obstacle = fmt::format(" ({})", refusal.what());
+    }
+    return fmt::format(
+        "it LACKS CHANGES OF THE ROSTER, so earlier units, names and zones hold again{}. At a console, run "
+        "`emberline provision ROSTER --rename`.",
+        obstacle);
 }
 
 }  // namespace emberline

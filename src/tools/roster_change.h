@@ -16,4 +16,8 @@ struct RosterChanged {
 [[nodiscard]] RosterChanged change_roster(const OrderDeskOptions& options, const Roster& roster, bool renames,
                                           const std::vector<NodeId>& retire, Output& output);
 
+// After an order to go on: sends the register's records that the log lacks, if the desk's node can. Gives
+// what is left for the operator to do, in words, or nothing.
+[[nodiscard]] std::string restore_roster(OrderDesk& desk, Output& output);
+
 }  // namespace emberline

@@ -276,7 +276,7 @@ def test_a_swapped_gate_closes_and_the_old_unit_is_commanded_no_more(make_mesh, 
     field = Field(make_mesh(consoles=3, relays=6), cli)
     field.found()
     field.rows[8] = "relay,,south"
-    field.provision()
+    field.provision(code=4)
     field.switch_on(field.new)
     field.await_enrolment(field.new)
     field.base.send("open", targets="zone:north", wait="delivered")

@@ -48,12 +48,12 @@ class Incident:
     def consoles(self) -> list[LiveNode]:
         return [node for node in self.running if node in self.mesh.consoles]
 
-    def provision(self, *words: object) -> None:
+    def provision(self, *words: object, code: int = 0) -> None:
         """Runs it with the whole roster, and installs what it lists."""
         rows = [f"{node.id},{'console' if node in self.mesh.consoles else 'relay'},{name},{zone}"
                 for node, (name, zone) in self.rows.items()]
         (self.mesh.folder / "roster.csv").write_text("\n".join(["id,role,name,zone", *rows]))
-        answer = self.cli("provision", "roster.csv", *words, "--json")
+        answer = self.cli("provision", "roster.csv", *words, "--json", code=code)
         assert not answer["to_install_again"]
         for node in self.rows:
             if node.id in answer["added"] + answer["replaced"]:
@@ -83,7 +83,7 @@ class Incident:
         if self.spares:
             node = self.spares.pop(self.chance.randrange(len(self.spares)))
             self.rows[node] = self.new_row(node)
-            self.provision()
+            self.provision(code=4)  # its zone awaits it only once it is on
 
     def rename(self) -> None:
         for node in self.chance.sample(self.running, 2):

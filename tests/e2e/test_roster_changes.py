@@ -13,6 +13,7 @@ from live_mesh import PATIENCE_S, LiveMesh, LiveNode, eventually
 Cli = Callable[..., Any]
 # Too long for a signature in the same frame, so its target gets a MAC.
 MACED = "close".ljust(180, ".")
+PENDING = 4  # the exit code while a zone lacks an added unit
 
 
 class Field:
@@ -85,8 +86,8 @@ def has_alarm(node: LiveNode, words: str) -> bool:
 
 def test_added_units_are_commanded_and_give_receipts_at_old_and_new_consoles(field: Field) -> None:
     field.rows |= {3: "console,post,", 8: "gate,new-gate,north"}
-    answer = field.provision()
-    assert (answer["added"], answer["to_install_again"]) == ([3, 8], [])
+    answer = field.provision(code=PENDING)
+    assert (answer["added"], answer["pending"], answer["to_install_again"]) == ([3, 8], [8], [])
     assert reached(field.base, "zone:north") == [4, 5]
     for node in field.new, field.late_console:
         field.switch_on(node)
@@ -100,11 +101,27 @@ def test_added_units_are_commanded_and_give_receipts_at_old_and_new_consoles(fie
     assert field.base.status()["alarms"] == field.new.status()["alarms"] == []
 
 
+def test_a_zone_is_not_confirmed_without_a_unit_that_is_said_to_be_in_it(field: Field) -> None:
+    field.rows |= {8: "gate,,north"}
+    assert field.provision(code=PENDING)["pending"] == [8]
+    words = field.cli("provision", "roster.csv", code=PENDING).stdout
+    assert "NOT YET IN THEIR ZONES" in words and "Added" not in words
+    assert field.provision("--replace", 7)["pending"] == [8]
+    assert field.change()["pending"] == field.provision()["pending"] == []
+
+    sent = field.base.send("close", targets="zone:north")
+    for gate in field.gate, field.other:
+        [entry] = gate.log(1, start=sent["index"])
+        assert gate.call("POST", f"/v1/log/{entry['cursor']}/done", stale="true").status == 200
+    eventually(lambda: [one["state"] for one in field.base.command(sent)["receipts"]].count("done") == 2)
+    assert not field.base.command(sent)["confirmed"]
+
+
 @pytest.mark.parametrize("is_added_offline_first", [False, True])
 def test_added_units_that_never_come_on_are_missed(field: Field, is_added_offline_first: bool) -> None:
     field.rows |= {8: "gate,,north", 9: "relay,,"}
     if is_added_offline_first:
-        field.provision()
+        field.provision(code=PENDING)
         assert json.loads((field.folder / "1/node.json").read_text())["roster"][-2:] == [8, 9]
     assert field.change()["renamed"] == [8, 9] and field.change("--rename")["index"] is None
     assert [receipt["target"] for receipt in field.base.send("close", targets="zone:north")["receipts"]] == [4, 5, 8]
@@ -147,7 +164,7 @@ def test_a_command_that_waited_while_its_name_moved_reaches_no_wrong_gate(field:
 
 def test_a_replacement_has_the_name_and_the_commands_and_the_old_unit_confirms_nothing(field: Field) -> None:
     field.rows[8] = "relay,,south"
-    field.provision()
+    field.provision(code=PENDING)
     field.switch_on(field.new)
     field.await_enrolment(field.new)
     reached(field.base, "zone:north", "open")
@@ -209,7 +226,7 @@ def test_an_old_register_with_its_old_roster_gives_nobody_a_stale_zone(field: Fi
 
     field.rows = old_rows | {3: "console,,", 9: "gate,,north"}
     assert "old copy" in field.change("--rename", code=2)["error"]
-    field.provision()
+    field.provision(code=PENDING)
     for node in field.late_console, field.newer:
         field.switch_on(node)
     for node in field.late_console, field.new, field.newer:
