@@ -57,7 +57,7 @@ struct StampingRoom {
     std::uint64_t backlog = 0;  // the messages of all sources that are known, and not yet in order
     Duration since_ordered{};   // from the stamp of the last message that was put in order
     Duration ahead{};           // of mesh time, if the stamp is later than usual for a slow disk
-    std::vector<const Message*> under_way;  // other sources' commands that are here, and not yet in order
+    std::span<const Message* const> under_way;  // other sources' commands that are here, and not yet in order
 };
 
 class OrderQueue {
