@@ -14,20 +14,30 @@ namespace {
 // 30 dB: such a link is never marginal, and should not look it.
 constexpr float disc_power = 1000;
 
-float sinr_power(const Scenario& scenario, NodeId from, NodeId to, double distance) {
-    const double decibels =
-        mean_signal_db(distance, scenario.radio.range_m) + shadowing_db(scenario.seed, from, to);
+float sinr_power(const Scenario& scenario, NodeId from, NodeId to, double distance, TrueTime time) {
+    const double decibels = mean_signal_db(scenario.radio, distance) + shadowing_db(scenario, from, to) +
+                            fading_db(scenario, from, to, time);
     return static_cast<float>(std::pow(10.0, decibels / 10));
+}
+
+// Fading moves in steps, so that a sender's arrivals need not be worked out for each frame. This gives the
+// start of the step around `time`.
+TrueTime fading_step(const Scenario& scenario, TrueTime time) {
+    constexpr int steps_between_draws = 8;
+    const Terrain& terrain = scenario.radio.terrain;
+    return terrain.fading_db == 0
+               ? TrueTime{}
+               : time - (time + scenario.warmup) % (terrain.fading_time / steps_between_draws);
 }
 
 }  // namespace
 
 Propagation::Propagation(const Scenario& scenario) : scenario_(scenario), known_(scenario.nodes.size()) {
     if (scenario.radio.links) {
-        std::ranges::fill(known_, std::vector<Arrival>{});
+        std::ranges::fill(known_, Known{});
         for (const ListedLink& link : *scenario.radio.links) {
             const auto receiver = static_cast<Station>(scenario.index_of(link.to));
-            known_[scenario.index_of(link.from)]->push_back({receiver, disc_power});
+            known_[scenario.index_of(link.from)]->arrivals.push_back({receiver, disc_power});
         }
         return;
     }
@@ -42,13 +52,14 @@ Propagation::Propagation(const Scenario& scenario) : scenario_(scenario), known_
 
 void Propagation::spread(Station sender, TrueTime time, std::vector<Arrival>& arrivals) {
     auto& known = known_[sender];
-    if (known) {
-        arrivals = *known;
+    const TrueTime step = fading_step(scenario_, time);
+    if (known && known->step == step) {
+        arrivals = known->arrivals;
     } else {
         arrivals.clear();
         add_arrivals(sender, fixed_, time, arrivals);
         if (scenario_.nodes[sender].moves.empty()) {
-            known = arrivals;
+            known = Known{step, arrivals};
         }
     }
     add_arrivals(sender, moving_, time, arrivals);
@@ -58,6 +69,7 @@ void Propagation::add_arrivals(Station sender, std::span<const Station> receiver
                                std::vector<Arrival>& arrivals) const {
     const ScenarioNode& from = scenario_.nodes[sender];
     const Point origin = position_at(from, time);
+    const TrueTime faded = fading_step(scenario_, time);
     for (const Station receiver : receivers) {
         if (receiver == sender) {
             continue;
@@ -65,7 +77,7 @@ void Propagation::add_arrivals(Station sender, std::span<const Station> receiver
         const ScenarioNode& to = scenario_.nodes[receiver];
         const double distance = distance_m(origin, position_at(to, time));
         if (scenario_.radio.model == RadioModel::sinr) {
-            arrivals.push_back({receiver, sinr_power(scenario_, from.id, to.id, distance)});
+            arrivals.push_back({receiver, sinr_power(scenario_, from.id, to.id, distance, faded)});
         } else if (distance <= scenario_.radio.range_m) {
             arrivals.push_back({receiver, disc_power});
         }

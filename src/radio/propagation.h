@@ -27,6 +27,11 @@ public:
     void spread(Station sender, TrueTime time, std::vector<Arrival>& arrivals);
 
 private:
+    struct Known {
+        TrueTime step{};  // of the fading
+        std::vector<Arrival> arrivals;
+    };
+
     void add_arrivals(Station sender, std::span<const Station> receivers, TrueTime time,
                       std::vector<Arrival>& arrivals) const;
 
@@ -34,7 +39,7 @@ private:
     std::vector<Station> fixed_;
     std::vector<Station> moving_;
     // By sender, if it stands still: its arrivals at the fixed stations, once it has sent.
-    std::vector<std::optional<std::vector<Arrival>>> known_;
+    std::vector<std::optional<Known>> known_;
 };
 
 }  // namespace emberline

@@ -62,6 +62,12 @@ RunReport judge(const Record& record) {
                      .mean_neighbours = connectivity.mean_neighbours(),
                      .duration = to_seconds(scenario.duration)};
 
+    for (std::size_t node = 0; node < scenario.nodes.size(); ++node) {
+        if (connectivity.spells(node).empty()) {
+            report.never_connected.push_back(scenario.nodes[node].id);
+        }
+    }
+
     OrderCheck order{record};
     Arrivals arrivals{record, connectivity};
     CatchUp catch_up{scenario, connectivity};

@@ -102,6 +102,8 @@ struct PromiseVerdict {
 struct RunReport {
     std::size_t nodes = 0;
     double mean_neighbours = 0;
+    std::vector<NodeId>
+        never_connected;  // as when shadowing leaves one no link. The figures are the others'.
     double duration = 0;
     std::uint64_t deliveries = 0;
     double last_delivery = 0;

@@ -87,6 +87,7 @@ std::string report_json(const RunReport& report) {
                     {"promises", json_list(report.promises)},
                     {"nodes", report.nodes},
                     {"mean_neighbours", report.mean_neighbours},
+                    {"never_connected", report.never_connected},
                     {"duration_s", report.duration},
                     {"commands",
                      {{"submitted", report.counts.submitted},

@@ -25,6 +25,19 @@ std::string last_nodes_text(const RunReport& report) {
     return fmt::format("{}", fmt::join(nodes, ", "));
 }
 
+std::string never_connected_text(const RunReport& report) {
+    constexpr std::size_t named_max = 10;
+    const std::size_t count = report.never_connected.size();
+    std::string text = count == 1 ? "node" : "nodes";
+    for (std::size_t at = 0; at < std::min(count, named_max); ++at) {
+        text += fmt::format("{} {}", at == 0 ? "" : ",", static_cast<int>(report.never_connected[at]));
+    }
+    if (count > named_max) {
+        text += fmt::format(" and {} more", count - named_max);
+    }
+    return text + "; the figures are for the others";
+}
+
 }  // namespace
 
 TextTable waiting_table(const RunReport& report) {
@@ -61,6 +74,9 @@ std::vector<std::pair<std::string, std::string>> figure_lines(const RunReport& r
                               report.mean_neighbours, report.duration)},
         {"commands", fmt::format("{} submitted, {} accepted, {} delivered everywhere", counts.submitted,
                                  counts.accepted, counts.everywhere)}};
+    if (!report.never_connected.empty()) {
+        lines.emplace_back("never connected", never_connected_text(report));
+    }
     if (!report.complete) {
         lines.emplace_back("late", report.first_late);
     }

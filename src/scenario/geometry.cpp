@@ -12,6 +12,11 @@ namespace {
 // The power law has no meaning at zero distance; two antennas are never closer than this.
 constexpr double distance_min_m = 0.1;
 
+std::uint64_t pair_number(NodeId one, NodeId other) {
+    return static_cast<std::uint64_t>(std::min(one, other)) << 16U |
+           static_cast<std::uint64_t>(std::max(one, other));
+}
+
 }  // namespace
 
 double distance_m(Point from, Point to) {
@@ -40,24 +45,40 @@ double standard_normal(Random& random) {
     return radius * std::cos(2 * std::numbers::pi * random.fraction());
 }
 
-double shadowing_db(std::uint64_t seed, NodeId one, NodeId other) {
-    const auto low = static_cast<std::uint64_t>(std::min(one, other));
-    const auto high = static_cast<std::uint64_t>(std::max(one, other));
-    Random random = stream_of(seed, Stream::shadowing, low << 16U | high);
-    return sinr_shadowing_sigma_db * standard_normal(random);
+double shadowing_db(const Scenario& scenario, NodeId one, NodeId other) {
+    Random random = stream_of(scenario.seed, Stream::shadowing, pair_number(one, other));
+    return scenario.radio.terrain.shadowing_db * standard_normal(random);
 }
 
-double mean_signal_db(double distance, double range_m) {
-    return sinr_reception_db +
-           10 * sinr_path_loss_exponent * std::log10(range_m / std::max(distance, distance_min_m));
+// A blend of two draws whose weights' squares add up to one, so the spread is the same at all times.
+double fading_db(const Scenario& scenario, NodeId one, NodeId other, TrueTime time) {
+    const Terrain& terrain = scenario.radio.terrain;
+    if (terrain.fading_db == 0) {
+        return 0;
+    }
+    const auto draw = [&](std::uint64_t number) {
+        Random random = stream_of(scenario.seed, Stream::fading, number << 32U | pair_number(one, other));
+        return standard_normal(random);
+    };
+    const Duration since_start = time + scenario.warmup;
+    const auto last = static_cast<std::uint64_t>(since_start / terrain.fading_time);
+    const double angle = std::numbers::pi / 2 * to_seconds(since_start % terrain.fading_time) /
+                         to_seconds(terrain.fading_time);
+    return terrain.fading_db * (std::cos(angle) * draw(last) + std::sin(angle) * draw(last + 1));
+}
+
+double mean_signal_db(const RadioSpec& radio, double distance) {
+    return sinr_reception_db + 10 * radio.terrain.path_loss_exponent *
+                                   std::log10(radio.range_m / std::max(distance, distance_min_m));
 }
 
 double reach_m(const Scenario& scenario, NodeId one, NodeId other) {
     if (scenario.radio.model == RadioModel::disc) {
         return scenario.radio.range_m;
     }
-    const double shadowing = shadowing_db(scenario.seed, one, other);
-    return scenario.radio.range_m * std::pow(10.0, shadowing / (10 * sinr_path_loss_exponent));
+    const double shadowing = shadowing_db(scenario, one, other);
+    return scenario.radio.range_m *
+           std::pow(10.0, shadowing / (10 * scenario.radio.terrain.path_loss_exponent));
 }
 
 }  // namespace emberline

@@ -70,6 +70,12 @@ toml::table radio_table(const RadioSpec& radio) {
         table.insert("range_m", radio.range_m);
         table.insert("loss", toml::array{radio.loss_min, radio.loss_max});
     }
+    if (radio.model == RadioModel::sinr) {
+        table.insert("path_loss_exponent", radio.terrain.path_loss_exponent);
+        table.insert("shadowing_db", radio.terrain.shadowing_db);
+        table.insert("fading_db", radio.terrain.fading_db);
+        table.insert("fading_s", to_seconds(radio.terrain.fading_time));
+    }
     if (radio.burst) {
         table.insert("burst_ms", to_milliseconds(*radio.burst));
     }

@@ -58,6 +58,15 @@ inline constexpr double standard_range_m = 520;  // 12 neighbours each, with 600
 enum class RadioModel : std::uint8_t { disc, sinr };
 inline constexpr std::array<std::string_view, 2> radio_model_names{"disc", "sinr"};
 
+// What the ground does to a signal under sinr.
+struct Terrain {
+    double path_loss_exponent = 3.5;
+    double shadowing_db = 4;                          // the standard deviation of each pair's fixed offset
+    double fading_db = 0;                             // and of one that wanders
+    Duration fading_time = std::chrono::seconds{20};  // between its independent draws
+    bool operator==(const Terrain&) const = default;
+};
+
 struct RadioSpec {
     RadioModel model = RadioModel::disc;
     double range_m = 0;
@@ -68,6 +77,7 @@ struct RadioSpec {
     // A worse radio than the standard one, to measure what it would cost. Never a better one.
     Duration turnaround = radio_turnaround;
     Duration timing_error = timestamp_error_max;
+    Terrain terrain;
     bool operator==(const RadioSpec&) const = default;
 };
 

@@ -13,6 +13,7 @@ enum class Stream : std::uint8_t {
     boot = 3,
     clock = 4,
     link_loss = 5,
+    fading = 6,
     node = 7,
     disk = 8,
     authority = 9

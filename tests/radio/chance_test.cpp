@@ -134,6 +134,20 @@ TEST(Sinr, CarrierSenseFiresAtThreeDecibels) {
     }
 }
 
+TEST(Sinr, FadingBreaksAndMendsAMarginalLinkInLongSpells) {
+    Scenario scenario = arriving_with({6});
+    scenario.radio.terrain = {.fading_db = 3, .fading_time = 1s};
+    BenchAir air{scenario};
+    send_many(air, 1);
+    const auto& heard = air.heard[0];
+    EXPECT_NEAR(static_cast<double>(heard.size()) / frames, 0.5, 0.1);
+    int outages = 0;
+    for (std::size_t at = 1; at < heard.size(); ++at) {
+        outages += heard[at].at - heard[at - 1].at > 15ms ? 1 : 0;
+    }
+    EXPECT_NEAR(outages, to_seconds(air.medium.now()) / 4, 20) << "one in four draws begins an outage";
+}
+
 TEST(Sinr, TheSignalFigureHasTwoDecibelsOfNoise) {
     BenchAir air{arriving_with({15})};
     send_many(air, 1);

@@ -47,6 +47,18 @@ TEST(EverywhereTime, WaitsForANodeThatFailsLaterButNotForOneCutOffMeanwhile) {
     EXPECT_THAT(*report.timings[1].everywhere, about(0.2));
 }
 
+TEST(EverywhereTime, ANodeWithNoLinkIsNamedAndLeftOut) {
+    Scenario scenario = told_line(3, {1s});
+    scenario.nodes[2].place.y_m = 1e5;
+    ToldRun run{scenario};
+    run.spread(0, {1, 2});
+    const RunReport report = run.recorder.finish();
+    EXPECT_THAT(report.never_connected, ElementsAre(NodeId{3}));
+    EXPECT_THAT(summary_text(report),
+                testing::HasSubstr("never connected  node 3; the figures are for the others"));
+    EXPECT_TRUE(report.passed());
+}
+
 TEST(EverywhereTime, ARefusalOrALossAtAConnectedConsoleIsInfinitelyLate) {
     ToldRun run{told_line(3, {1s, 2s})};
     run.recorder.submitted(0);

@@ -35,12 +35,13 @@ TEST(Geometry, ANodeWaitsOutTheWarmUpThenDrivesFromWaypointToWaypoint) {
 }
 
 TEST(Geometry, ShadowingIsFixedForAPairAndSpreadsByFourDecibels) {
+    const Scenario scenario{.seed = 5};
     constexpr int pairs = 20'000;
     double sum = 0;
     double squares = 0;
     for (std::uint16_t other = 2; other < pairs + 2; ++other) {
-        const double shadowing = shadowing_db(5, NodeId{1}, NodeId{other});
-        ASSERT_EQ(shadowing, shadowing_db(5, NodeId{other}, NodeId{1}));
+        const double shadowing = shadowing_db(scenario, NodeId{1}, NodeId{other});
+        ASSERT_EQ(shadowing, shadowing_db(scenario, NodeId{other}, NodeId{1}));
         sum += shadowing;
         squares += shadowing * shadowing;
     }
@@ -51,8 +52,36 @@ TEST(Geometry, ShadowingIsFixedForAPairAndSpreadsByFourDecibels) {
 TEST(Geometry, ReachEndsWhereThePowerFallsToSixDecibels) {
     const Scenario scenario{.radio = {.model = RadioModel::sinr, .range_m = 500}};
     const double reach = reach_m(scenario, NodeId{3}, NodeId{4});
-    EXPECT_NEAR(mean_signal_db(reach, 500) + shadowing_db(scenario.seed, NodeId{3}, NodeId{4}), 6, 1e-9);
-    EXPECT_NEAR(mean_signal_db(50, 500), 41, 1e-9);
+    EXPECT_NEAR(mean_signal_db(scenario.radio, reach) + shadowing_db(scenario, NodeId{3}, NodeId{4}), 6,
+                1e-9);
+    EXPECT_NEAR(mean_signal_db(scenario.radio, 50), 41, 1e-9);
+}
+
+TEST(Geometry, TheTerrainScalesTheSlopeAndTheSameShadows) {
+    const Scenario usual{.radio = {.model = RadioModel::sinr, .range_m = 500}};
+    Scenario open = usual;
+    open.radio.terrain = {.path_loss_exponent = 2.5, .shadowing_db = 6};
+    const double shadowing = shadowing_db(open, NodeId{3}, NodeId{4});
+    EXPECT_NEAR(shadowing, 1.5 * shadowing_db(usual, NodeId{3}, NodeId{4}), 1e-9);
+    EXPECT_NEAR(mean_signal_db(open.radio, 50), 31, 1e-9);
+    EXPECT_NEAR(mean_signal_db(open.radio, reach_m(open, NodeId{3}, NodeId{4})) + shadowing, 6, 1e-9);
+}
+
+TEST(Geometry, FadingKeepsItsSpreadAndForgetsItselfSlowly) {
+    const Scenario scenario{.radio = {.terrain = {.fading_db = 3, .fading_time = 10s}}};
+    constexpr int pairs = 20'000;
+    const auto covariance = [&](TrueTime one_time, TrueTime other_time) {
+        double sum = 0;
+        for (std::uint16_t other = 2; other < pairs + 2; ++other) {
+            sum += fading_db(scenario, NodeId{1}, NodeId{other}, one_time) *
+                   fading_db(scenario, NodeId{other}, NodeId{1}, other_time);
+        }
+        return sum / pairs;
+    };
+    EXPECT_NEAR(covariance(-30s, -30s), 9, 0.3);
+    EXPECT_NEAR(covariance(5s, 5s), 9, 0.3);
+    EXPECT_NEAR(covariance(9500ms, 10500ms), 9, 0.4);
+    EXPECT_NEAR(covariance(5s, 25s), 0, 0.3);
 }
 
 TEST(Links, SpellsAgreeWithTheDistanceAtAnyMoment) {

@@ -126,6 +126,14 @@ TEST_F(Loading, ListedLinksNeedNoPositionsAndSurviveACopy) {
     expect_refusal("[radio]", "x_m");
 }
 
+TEST_F(Loading, TheTerrainSurvivesACopyAndIsOnlyForSinr) {
+    const std::string terrain = "path_loss_exponent = 3\nshadowing_db = 6\nfading_db = 2\nfading_s = 5";
+    save_scenario(load("[radio]\nmodel = 'sinr'\n" + terrain), folder / "copy");
+    EXPECT_EQ(load_scenario(folder / "copy").radio.terrain, (Terrain{3, 6, 2, 5s}));
+    expect_refusal("[radio]\n" + terrain, "line 2: radio.path_loss_exponent is only for");
+    expect_refusal("[radio]\nmodel = 'sinr'\nfading_s = 0", "radio.fading_s must be from 0.1");
+}
+
 TEST_F(Loading, TakesASitePlanInDegreesAsItsNodes) {
     folder.write("nodes.csv", "Unit;Type;Lat;Lon\n9;Relay;45,01;-122\n2;Console;45;-122\n");
     const Scenario scenario = load("[radio]");
