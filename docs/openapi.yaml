@@ -402,6 +402,7 @@ components:
         long_wait_s: {type: integer, nullable: true, description: "If `waited_s` is 255, which means unknown: the wait in mesh time, at most."}
         lead: {type: integer, nullable: true, description: "How many ticks its stamp lay ahead of mesh time, at most, if that was unusual or the radio is slowed."}
         retry_tag: {type: integer, format: int64, nullable: true}
+        unseen: {type: integer, nullable: true, description: "How far before its stamp its console's log ended, in steps of 8 ticks."}
         proof: {type: string, enum: [none, signature, macs, in_pack]}
         proof_base64: {type: string, format: byte}
         hash: {type: string}

@@ -89,6 +89,7 @@ LogLine parse_log_line(std::string_view line) {
         read_if_given(document, "long_wait_s", parsed.entry.long_wait_s);
         read_if_given(document, "lead", parsed.entry.lead);
         read_if_given(document, "retry_tag", parsed.entry.retry_tag);
+        read_if_given(document, "unseen", parsed.entry.unseen);
         parsed.entry.proof = proof_in(document);
         parsed.entry.authenticated = document.value("authenticated", false);
         parsed.entry.verdict = from_name<Verdict>(document.at("verdict").get<std::string>(), verdict_names)

@@ -24,6 +24,7 @@ Log::Log(const LogRecords& records, const LogReader& reader, WriteQueue& writes,
 
 void Log::append(NodeId console, const Message& message) {
     require(message.kind != MessageKind::control, "only commands reach the log");
+    tip_bound_ = message.stamp;
     spend_late_start_order();
     for (Draft& command : split(message)) {
         append_entry({.console = console,
@@ -159,6 +160,7 @@ void Log::skip_gaps() {
     if (!state().gaps.empty() && !is_halted()) {
         LogState& log = entry_store_.change();
         log.base = log.judged = log.tip;
+        log.base_bound = tip_bound_;
         log.gaps = {};
         filler_.advance();
     }

@@ -21,6 +21,7 @@ public:
 
     void append(NodeId console, const Message& message) override;
     void jump_to(LogPosition position) override;
+    void bound_tip(Stamp through) override { tip_bound_ = through; }
     [[nodiscard]] LogPosition tip() const override { return state().tip; }
     [[nodiscard]] bool is_whole() const override;
     [[nodiscard]] std::optional<LogIndex> first_missing() const override;
@@ -115,7 +116,8 @@ private:
     LogIndex inherited_;
     bool late_start_ordered_;
     bool has_seen_order_ = true;
-    bool has_heard_mesh_ = false;  // in this boot
+    bool has_heard_mesh_ = false;     // in this boot
+    std::optional<Stamp> tip_bound_;  // once it has
     LogIndex highest_tip_heard_ = 0;
     std::uint64_t damage_seen_ = 0;
     std::optional<WriteId> rereads_after_;  // it saves new damage, and shows that the card answers

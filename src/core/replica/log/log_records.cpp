@@ -8,6 +8,7 @@ namespace emberline {
 
 namespace {
 
+constexpr unsigned stamp_bits = 48;
 constexpr unsigned name_key_bits = 8 * sizeof(NameKey);
 
 void write_position(BitWriter& out, LogPosition position) {
@@ -45,6 +46,9 @@ LogState read_state(BitReader& in) {
     if (in.flag()) {
         state.fork = Fork{in.number_up_to(log_index_max), static_cast<NodeId>(in.bits(node_bits))};
     }
+    if (in.bits_left() >= stamp_bits) {
+        state.base_bound = static_cast<Stamp>(in.bits(stamp_bits));
+    }
     return state;
 }
 
@@ -64,6 +68,9 @@ Bytes encode_log_state(const LogState& state) {
     if (state.fork) {
         out.number(state.fork->index);
         out.bits(static_cast<std::uint64_t>(state.fork->neighbour), node_bits);
+    }
+    if (state.base_bound) {
+        out.bits(static_cast<std::uint64_t>(*state.base_bound), stamp_bits);
     }
     return std::move(out).take();
 }

@@ -29,6 +29,7 @@ struct LogState {
     LogPosition tip;
     Gaps gaps;
     std::optional<Fork> fork;
+    std::optional<Stamp> base_bound;  // no entry that was given up has a later stamp
     bool operator==(const LogState&) const = default;
 };
 

@@ -27,6 +27,8 @@ public:
     virtual void append(NodeId console, const Message& message) = 0;
     // Goes on from a checkpoint, leaving a gap.
     virtual void jump_to(LogPosition position) = 0;
+    // No entry up to the tip has a later stamp.
+    virtual void bound_tip(Stamp /*through*/) {}
     [[nodiscard]] virtual LogPosition tip() const = 0;
     // No gap, damage or late start: a node may vote only then.
     [[nodiscard]] virtual bool is_whole() const = 0;
@@ -57,7 +59,7 @@ struct StampingRoom {
     std::uint64_t backlog = 0;  // the messages of all sources that are known, and not yet in order
     Duration since_ordered{};   // from the stamp of the last message that was put in order
     Duration ahead{};           // of mesh time, if the stamp is later than usual for a slow disk
-    std::span<const Message* const> under_way;  // other sources' commands that are here, and not yet in order
+    Stamp unseen = 0;           // from the commit point
 };
 
 class OrderQueue {

@@ -118,15 +118,10 @@ Stamp Stamper::choose_stamp(Instant now) const {
 
 void Stamper::stamp_command(Instant now, Stamp mesh_time) {
     const Stamp next = choose_stamp(now);
-    std::vector<const Message*> under_way;
-    common_.timeline.pool().for_each([&](const Message& message) {
-        if (message.source_index != source_index_ && message.kind != MessageKind::control) {
-            under_way.push_back(&message);
-        }
-    });
     const StampingRoom room{window_ - unaccepted_fragments_, common_.timeline.backlog(),
                             (next - common_.timeline.last_ordered()) * stamp_tick,
-                            next == next_stamp() ? Duration{} : (next - mesh_time) * stamp_tick, under_way};
+                            next == next_stamp() ? Duration{} : (next - mesh_time) * stamp_tick,
+                            next - common_.timeline.watermarks().commit_point.through};
     if (std::optional<Draft> draft =
             queue_.stamp_next(now, {source_.member.boot, source_.admitted, next}, room)) {
         stamp(next, std::move(*draft));

@@ -345,6 +345,7 @@ void Timeline::jump_to(const Checkpoint& checkpoint) {
         watermarks_.stable = std::max(watermarks_.stable, stable);
         hear_tally(holding);
     }
+    log_.bound_tip(watermarks_.commit_point.through);
     log_.jump_to(checkpoint.position);
     records_.save_views(committed_state_, decision_);
     advance();

@@ -87,25 +87,39 @@ constexpr std::array<TryTag, 3> usual_flags{
     {{.is_checked = true}, {.is_short = true, .is_checked = true}, {.is_short = true}}};
 constexpr unsigned usual_flags_bits = 2;
 
+// Usual flags are never spelled out, so these are free to announce a field.
+constexpr TryTag announces_unseen{.is_short = true};
+constexpr unsigned unseen_order = 5;
+
+void write_flags(BitWriter& out, const TryTag& tag) {
+    out.bits(usual_flags.size(), usual_flags_bits);
+    for (const bool flag : {tag.is_short, tag.is_checked, tag.is_remainder, tag.demands_proof}) {
+        out.flag(flag);
+    }
+}
+
 // All of a try's tag but the low bits of its hash.
-void write_tag_end(BitWriter& out, TryTag tag) {
+void write_tag_end(BitWriter& out, TryTag tag, std::optional<std::uint32_t> unseen) {
+    if (unseen) {
+        write_flags(out, announces_unseen);
+        out.number(*unseen, unseen_order);
+    }
     const std::uint64_t hash = std::exchange(tag.hash, 0);
     const auto usual = static_cast<std::size_t>(std::ranges::find(usual_flags, tag) - usual_flags.begin());
-    out.bits(usual, usual_flags_bits);
-    if (usual == usual_flags.size()) {
-        for (const bool flag : {tag.is_short, tag.is_checked, tag.is_remainder, tag.demands_proof}) {
-            out.flag(flag);
-        }
-    }
+    usual < usual_flags.size() ? out.bits(usual, usual_flags_bits) : write_flags(out, tag);
     if (!tag.is_short) {
         out.bits(hash >> retry_tag_bits_min, retry_tag_bits_max - retry_tag_bits_min);
     }
 }
 
-RetryTag read_tag_end(BitReader& in, std::uint64_t low_bits) {
+RetryTag read_tag_end(BitReader& in, std::uint64_t low_bits, std::optional<std::uint32_t>& unseen) {
     const auto usual = static_cast<std::size_t>(in.bits(usual_flags_bits));
     TryTag tag = usual < usual_flags.size() ? usual_flags.at(usual)
                                             : TryTag{0, in.flag(), in.flag(), in.flag(), in.flag()};
+    if (usual == usual_flags.size() && tag == announces_unseen && !unseen) {
+        unseen = static_cast<std::uint32_t>(in.number_up_to(unseen_max, unseen_order));
+        return read_tag_end(in, low_bits, unseen);
+    }
     tag.hash = low_bits | in.bits(tag.is_short ? 0 : retry_tag_bits_max - retry_tag_bits_min)
                               << retry_tag_bits_min;
     return packed(tag);
@@ -237,7 +251,7 @@ void write_brief_fields(BitWriter& out, const Entry& entry) {
     // Those fields come to an odd number of bits, so an earlier release has padded them with a zero.
     if (const std::optional<TryTag> tag = try_tag_of(entry)) {
         out.flag(true);
-        write_tag_end(out, *tag);
+        write_tag_end(out, *tag, entry.unseen);
     }
 }
 
@@ -248,7 +262,7 @@ void read_brief_fields(BitReader& in, unsigned fields, Entry& entry) {
         std::erase(entry.targets, no_node);
         entry.waited_s = static_cast<std::uint8_t>(in.number_up_to(waited_unknown, brief_waited_order));
         if (in.flag()) {
-            entry.retry_tag = read_tag_end(in, *entry.retry_tag);
+            entry.retry_tag = read_tag_end(in, *entry.retry_tag, entry.unseen);
         }
     }
 }
@@ -256,7 +270,7 @@ void read_brief_fields(BitReader& in, unsigned fields, Entry& entry) {
 void write_fields(BitWriter& out, const Entry& entry) {
     if (const std::optional<TryTag> tag = try_tag_of(entry)) {
         out.bits(tag->hash, retry_tag_bits_min);
-        write_tag_end(out, *tag);
+        write_tag_end(out, *tag, entry.unseen);
     } else if (entry.retry_tag) {
         write_former_tag(out, *entry.retry_tag);
     }
@@ -277,8 +291,8 @@ void write_fields(BitWriter& out, const Entry& entry) {
 void read_fields(BitReader& in, Head head, Entry& entry) {
     const unsigned fields = head.fields;
     if ((fields & tag_field) != 0) {
-        entry.retry_tag =
-            head.has_try_tag ? read_tag_end(in, in.bits(retry_tag_bits_min)) : read_former_tag(in);
+        entry.retry_tag = head.has_try_tag ? read_tag_end(in, in.bits(retry_tag_bits_min), entry.unseen)
+                                           : read_former_tag(in);
     }
     if ((fields & address_field) != 0) {
         read_address(in, entry);
@@ -328,6 +342,9 @@ std::optional<std::string> command_body_fault(const Entry& entry) {
     if (const std::optional<TryTag> tag = try_tag_of(entry);
         tag ? packed(*tag) != entry.retry_tag : entry.retry_tag.value_or(0) >> retry_tag_bits_max != 0) {
         return "the retry tag is too long";
+    }
+    if (entry.unseen && (!try_tag_of(entry) || entry.unseen > unseen_max)) {
+        return "'unseen' is too large, or has no retry tag";
     }
     if (entry.long_wait_s > carried_seconds_max || entry.expires_after_s > carried_seconds_max ||
         entry.lead > carried_lead_max) {

@@ -80,6 +80,7 @@ struct Entry {
     // longer.
     std::optional<std::uint32_t> long_wait_s;
     std::optional<RetryTag> retry_tag;
+    std::optional<std::uint32_t> unseen;  // how far before its stamp its console's log ended; see try_tag.h
     // What was left, when it was stamped, of an expiry that its sender chose. Rounded down.
     std::optional<std::uint32_t> expires_after_s;
     // Of its stamp over mesh time, at most. Only if it is unusual, or the radio is slowed.

@@ -59,13 +59,6 @@ bool may_decide(const Entry& other, const Entry& entry) {
 
 }  // namespace
 
-bool may_follow_try_in(const Message& message, const Entry& entry) {
-    return std::ranges::any_of(commands_in(message), [&](const Draft& command) {
-        return may_decide(open_entry(0, {.stamp = message.stamp, .kind = command.kind, .body = command.body}),
-                          entry);
-    });
-}
-
 Repeats::Repeats(const LogState& log, Reader read, TryIndex index)
     : log_(log), read_(std::move(read)), index_(std::move(index)) {}
 
@@ -111,11 +104,21 @@ EarlierTry Repeats::earlier_try(const Entry& entry) const {
     if (earlier.kind == Kind::none && (entry.zone || !entry.targets.empty())) {
         earlier.kind = canceller_of(entry, mark_of(*tag, entry.payload), 0).kind;
     }
-    if (earlier.kind == Kind::none && log_.base.index > 0 && !tag->is_checked &&
-        entry.index <= log_.base.index + tries_last_entries) {
+    if (earlier.kind == Kind::none && log_.base.index > 0 &&
+        entry.index <= log_.base.index + tries_last_entries && !(tag->is_checked && covers_base(entry))) {
         earlier.kind = Kind::unknown;
     }
     return earlier;
+}
+
+// Whether its console had all the entries that this node gave up.
+bool Repeats::covers_base(const Entry& entry) const {
+    if (log_.base_bound) {
+        return checked_through(entry) >= *log_.base_bound;
+    }
+    const LogIndex first = log_.base.index + 1;
+    const std::optional<StoredEntry> kept = first < entry.index ? read_(first) : std::nullopt;
+    return kept && checked_through(entry) >= kept->stamp;
 }
 
 // Entries that were ordered a moment ago are not judged yet, so it reads those.

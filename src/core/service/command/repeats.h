@@ -49,6 +49,7 @@ public:
 
 private:
     [[nodiscard]] EarlierTry earlier_try(const Entry& entry) const;
+    [[nodiscard]] bool covers_base(const Entry& entry) const;
     [[nodiscard]] EarlierTry first_of(const Entry& entry, const TryTag& tag) const;
     [[nodiscard]] EarlierTry canceller_of(const Entry& entry, TryMark mark, int depth) const;
     // The first candidate of which `weigh` says anything but `none`.
@@ -63,9 +64,6 @@ private:
     NameJudge has_stale_name_ = [](const Entry&) { return false; };
     TryIndex index_;
 };
-
-// Whether a message that is not in order yet may make a repeat of this entry, which has a tag.
-[[nodiscard]] bool may_follow_try_in(const Message& message, const Entry& entry);
 
 // By this part of their tags, the index has the entries of release 2.0.0 and before.
 constexpr std::uint64_t stem_of(RetryTag former) {

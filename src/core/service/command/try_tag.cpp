@@ -20,6 +20,9 @@ constexpr RetryTag remainder_flag = short_flag << 2U;
 constexpr RetryTag proof_flag = short_flag << 3U;
 constexpr RetryTag judged_flag = short_flag << 4U;
 
+constexpr Stamp unseen_step = 8;
+constexpr Stamp usual_unseen_steps = 140;  // ten seconds
+
 constexpr std::size_t list_marks_max = 175;  // they fit a command
 
 Bytes write_list(std::span<const TryMark> marks) {
@@ -46,6 +49,19 @@ std::optional<TryTag> try_tag_of(const Entry& entry) {
     }
     return TryTag{lowest_bits(word, retry_tag_bits_max), (word & short_flag) != 0, (word & checked_flag) != 0,
                   (word & remainder_flag) != 0, (word & proof_flag) != 0};
+}
+
+std::optional<std::uint32_t> unseen_field(const Entry& entry, Stamp stamp, Stamp unseen_ticks) {
+    const Stamp steps = stamp / unseen_step - (stamp - unseen_ticks) / unseen_step;
+    if (steps <= usual_unseen_steps && entry.payload.size() >= short_tag_payload_bytes_min) {
+        return std::nullopt;
+    }
+    return static_cast<std::uint32_t>(std::clamp<Stamp>(steps, 0, unseen_max));
+}
+
+Stamp checked_through(const Entry& entry) {
+    const Stamp steps = entry.unseen ? *entry.unseen : usual_unseen_steps;
+    return steps == unseen_max ? -1 : (entry.stamp / unseen_step - steps) * unseen_step;
 }
 
 TryTag shortened(TryTag tag) {

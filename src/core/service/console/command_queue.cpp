@@ -450,8 +450,7 @@ bool CommandQueue::has_next() const {
     return !packer_.gathers_until() && next() != nullptr;
 }
 
-std::optional<Entry> CommandQueue::entry_to_send(Instant now, BookedCommand& command,
-                                                 const StampingRoom& room) {
+std::optional<Entry> CommandQueue::entry_to_send(Instant now, BookedCommand& command) {
     Entry entry = entry_of(command);
     if (!overtaker_.keep_clear(command, entry)) {
         give_up(command, CommandState::cancelled);
@@ -475,12 +474,8 @@ std::optional<Entry> CommandQueue::entry_to_send(Instant now, BookedCommand& com
             return std::nullopt;
         }
         TryTag tag = tries_.tag_of(command);
-        entry.retry_tag = packed(tag);
-        // A node may start at the present just after such a try, and never see it.
-        const auto has_try = [&](const Message* message) { return may_follow_try_in(*message, entry); };
         tag.is_checked =
-            (earlier.kind == EarlierTry::Kind::none || (earlier.index == 0 && knows_all_tries(command))) &&
-            std::ranges::none_of(room.under_way, has_try);
+            earlier.kind == EarlierTry::Kind::none || (earlier.index == 0 && knows_all_tries(command));
         entry.retry_tag = packed(tag);
     }
     overtaker_.mark_claimed(command);
@@ -502,10 +497,13 @@ std::optional<Draft> CommandQueue::stamp_next(Instant now, CommandId id, Stampin
     std::vector<Entry> message;
     for (BookedCommand* command = next(); command != nullptr && message.size() < room.commands_max;
          command = next()) {
-        std::optional<Entry> entry = entry_to_send(now, *command, room);
+        std::optional<Entry> entry = entry_to_send(now, *command);
         if (!entry) {
             settle_claims();
             continue;
+        }
+        if (try_tag_of(*entry).value_or(TryTag{}).is_checked) {
+            entry->unseen = unseen_field(*entry, id.stamp, room.unseen);
         }
         if (!packer_.add(message, std::move(*entry), *command, now + room.ahead, id.stamp)) {
             break;

@@ -85,8 +85,7 @@ private:
     [[nodiscard]] bool may_double_former_try(Instant now, const BookedCommand& command) const;
     [[nodiscard]] BookedCommand* next() const;
     // Nothing if the command has ended instead, or has put its lists before itself.
-    [[nodiscard]] std::optional<Entry> entry_to_send(Instant now, BookedCommand& command,
-                                                     const StampingRoom& room);
+    [[nodiscard]] std::optional<Entry> entry_to_send(Instant now, BookedCommand& command);
     void accept_through(const CommandId& last);
 
     CommandBook& book_;

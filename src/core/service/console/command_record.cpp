@@ -85,6 +85,7 @@ std::size_t body_bytes_at_most(Entry entry) {
     entry.long_wait_s = entry.expires_after_s = carried_seconds_max;
     entry.lead = 0;
     entry.retry_tag = packed({});
+    entry.unseen = unseen_max;
     if (entry.zone) {
         entry.zone->size = units_max;
     }

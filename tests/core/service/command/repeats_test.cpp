@@ -3,7 +3,6 @@
 
 #include "core/service/proof/proof.h"
 #include "core/support/log_rig.h"
-#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -132,7 +131,7 @@ TEST_F(Repeat, ANodeThatStartedLateGoesByTheConsolesWordOrSaysUnknown) {
     EXPECT_EQ(judged(sent_to({gate})), applies);
 }
 
-// The first try had yet to reach the retry's console, whose word does not say how far it had read.
+// The first try had yet to reach the retry's console.
 TEST_F(Repeat, ANodeThatSkippedATryWhichTheConsoleNeverHeardDoesNotActOnTheRetry) {
     const Entry each_try = tagged(close, {.hash = 1, .is_checked = true});
     LogRig mesh;
@@ -140,7 +139,7 @@ TEST_F(Repeat, ANodeThatSkippedATryWhichTheConsoleNeverHeardDoesNotActOnTheRetry
     mesh.sync();
     node.log->jump_to(mesh.log->tip());
     node.log->start_at_present();
-    expect_open_bug([&] { EXPECT_NE(judged(each_try), applies); });
+    EXPECT_EQ(judged(each_try), unknown);
 }
 
 TEST_F(Repeat, DamageChangesNoVerdict) {
