@@ -114,11 +114,18 @@ With keyed urgent commands made to cancel nothing, it fails 7 of 300 seeds.
 Sending them after it, as 2.0.0 did, would end its wait. But 2.0.0 covered the gap with a Bloom filter that could drop a new command. Without that, a disk lost in the gap lets a cancelled "open" be retried after the "close": the `RetryAfterBacklog` tests lose it just there.
 A safe cure needs the entry to say that lists follow, and a verdict for keyed commands to its targets until they have come. That changes the body and every node's judge, and was not tried.
 
+## A node that starts between two tries
+
+A node that started at the present went by one bit: the console had read its whole log. If it started between two tries that were both on their way, it called the second `applies`, and so could open a gate after a "close" that it had skipped.
+
+| option | verdict |
+| --- | --- |
+| the console withholds the bit if it holds a message with that tag (2c902f5d) | it cannot see a try that has yet to reach it. Removed |
+| the bit also means that the console's commit point is under W old | an idle mesh's is up to 90 s old, so a new gate would refuse every keyed "close" for two minutes |
+| the low bits of the console's tip | they wrap, and nothing bounds a console's lag |
+| **the entry says how old that commit point was** | the late node compares it with the stamp at which it started. It takes about 13 bits. A command of 180 bytes or more, or a pack's later one, leaves it out while it is under 10 s, so one that is sent within 10 s of such a start may read `unknown` there |
+
 ## What is left
 
-- A node that started at the present goes by one bit: the console had read its whole log. If it started between two tries that were both on their way, it called the second `applies`, and so could open a gate after a "close" that it had skipped.
-  A console now withholds the bit if a message that it holds, and that is not yet in order, has the same tag or cancels it. That costs no byte, and no other command anything. It cannot see a try that has yet to reach it.
-  That case is a known issue. Two cures were weighed, and not built. The bit could also mean that the console's commit point is under W old, and a late node distrust it for W after its base. But an idle mesh's commit point is up to 90 s old, so a new gate would refuse every keyed "close" for two minutes.
-  Or each keyed entry carries the low bits of its console's tip, which costs a byte and needs a bound on the console's lag.
 - A console that lacks part of the log cannot set that bit for a UUID, and such a node says `unknown`.
 - Only its own console finds a tag of an earlier release.

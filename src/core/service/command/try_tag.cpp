@@ -51,9 +51,9 @@ std::optional<TryTag> try_tag_of(const Entry& entry) {
                   (word & remainder_flag) != 0, (word & proof_flag) != 0};
 }
 
-std::optional<std::uint32_t> unseen_field(const Entry& entry, Stamp stamp, Stamp unseen_ticks) {
+std::optional<std::uint32_t> unseen_field(Stamp stamp, Stamp unseen_ticks, bool is_tight) {
     const Stamp steps = stamp / unseen_step - (stamp - unseen_ticks) / unseen_step;
-    if (steps <= usual_unseen_steps && entry.payload.size() >= short_tag_payload_bytes_min) {
+    if (steps <= usual_unseen_steps && is_tight) {
         return std::nullopt;
     }
     return static_cast<std::uint32_t>(std::clamp<Stamp>(steps, 0, unseen_max));

@@ -27,9 +27,9 @@ struct TryTag {
 [[nodiscard]] std::optional<TryTag> try_tag_of(const Entry& entry);
 
 // A checked tag vouches only for the log that its console had. Entry::unseen says where that ended, in steps
-// of the sources' clocks, unless the command is long and the lag is usual.
+// of the sources' clocks, unless bytes are tight and the lag is usual.
 inline constexpr std::uint32_t unseen_max = (1U << 31U) - 1;
-[[nodiscard]] std::optional<std::uint32_t> unseen_field(const Entry& entry, Stamp stamp, Stamp unseen_ticks);
+[[nodiscard]] std::optional<std::uint32_t> unseen_field(Stamp stamp, Stamp unseen_ticks, bool is_tight);
 [[nodiscard]] Stamp checked_through(const Entry& entry);
 
 [[nodiscard]] TryTag shortened(TryTag tag);

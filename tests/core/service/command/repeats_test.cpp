@@ -122,11 +122,19 @@ TEST_F(Repeat, ATagHoldsOnlyWithItsWords) {
 TEST_F(Repeat, ANodeThatStartedLateGoesByTheConsolesWordOrSaysUnknown) {
     LogRig mesh;
     mesh.grow_to(5);
+    node.log->bound_tip(56);
     node.log->jump_to(mesh.log->tip());
     node.log->start_at_present();
+    node.sync();
+    node.boot();
     EXPECT_EQ(judged(close), unknown);
     EXPECT_EQ(judged(sent_to({gate}, 5)), unknown);
-    EXPECT_EQ(judged(tagged(close, {.hash = 1, .is_checked = true})), applies);
+    Entry checked = tagged(close, {.hash = 1, .is_checked = true});
+    checked.unseen = 3;  // from the stamp 80 to 56
+    EXPECT_EQ(judged(checked), applies);
+    checked = tagged(checked, {.hash = 2, .is_checked = true});
+    checked.unseen = 5;  // from 90 to 48
+    EXPECT_EQ(judged(checked), unknown);
     EXPECT_EQ(judged(tagged(close, {.hash = 1})), repeat);
     EXPECT_EQ(judged(sent_to({gate})), applies);
 }
