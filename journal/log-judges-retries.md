@@ -123,7 +123,7 @@ A node that started at the present went by one bit: the console had read its who
 | the console withholds the bit if it holds a message with that tag (2c902f5d) | it cannot see a try that has yet to reach it. Removed |
 | the bit also means that the console's commit point is under W old | an idle mesh's is up to 90 s old, so a new gate would refuse every keyed "close" for two minutes |
 | the low bits of the console's tip | they wrap, and nothing bounds a console's lag |
-| **the entry says how old that commit point was** | the late node compares it with the stamp at which it started. It takes about 13 bits. A command of 180 bytes or more, or a pack's later one, leaves it out while it is under 10 s, so one that is sent within 10 s of such a start may read `unknown` there |
+| **the entry says how old that commit point was** | the late node compares it with the stamp at which it started. It takes about 13 bits. A command of 180 bytes or more, or one that others wait beside, leaves it out while it is under 10 s, so one that is sent within 10 s of such a start may read `unknown` there |
 
 ## What is left
 

@@ -503,7 +503,8 @@ std::optional<Draft> CommandQueue::stamp_next(Instant now, CommandId id, Stampin
             continue;
         }
         if (try_tag_of(*entry).value_or(TryTag{}).is_checked) {
-            const bool is_tight = !message.empty() || entry->payload.size() >= short_tag_payload_bytes_min;
+            const bool is_tight =
+                !message.empty() || queued() > 1 || entry->payload.size() >= short_tag_payload_bytes_min;
             entry->unseen = unseen_field(id.stamp, room.unseen, is_tight);
         }
         if (!packer_.add(message, std::move(*entry), *command, now + room.ahead, id.stamp)) {
