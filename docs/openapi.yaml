@@ -215,6 +215,22 @@ paths:
         "200": {$ref: "#/components/responses/Status"}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/dictionary:
+    get:
+      operationId: getDictionary
+      summary: What this mesh compresses commands with, which `emberline successor` reads
+      responses:
+        "200":
+          description: A Zstandard dictionary
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [hex]
+                properties:
+                  hex: {type: string, description: Empty if the mesh has none.}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/orders:
     get:
       operationId: listOrders
@@ -405,6 +421,7 @@ components:
         unseen: {type: integer, nullable: true, description: "How far before its stamp its console's log ended, in steps of 8 ticks."}
         proof: {type: string, enum: [none, signature, macs, in_pack]}
         proof_base64: {type: string, format: byte}
+        compressed_base64: {type: string, format: byte, description: "Only if the payload travelled compressed. The hash and the proof then cover this."}
         hash: {type: string}
         time: {type: string, format: date-time, nullable: true, description: "With `record`, at a console: when it was stamped."}
         time_clock: {type: integer, nullable: true, description: The console whose clock gave `time`.}
@@ -493,6 +510,7 @@ components:
         read_only: {type: boolean, description: The token of this request can only read.}
         checks_proofs: {type: boolean, description: "Always true."}
         demands_proof: {type: boolean, description: "Its mesh signs every broadcast."}
+        dictionary_bytes: {type: integer, description: "0 if its mesh compresses nothing."}
         provisioned_slowdown: {type: integer, description: "Its bundle's slow-down, which a simulated medium does not heed."}
         roster_revision: {type: integer, format: int64, description: "Not 0 if an earlier release had changed the roster."}
         newest_forged: {type: integer, format: int64, nullable: true, description: "The index of the newest forged entry seen since it started."}

@@ -39,6 +39,7 @@ Older topics say *parcel* for message, *piece* for fragment, *mark* for watermar
 | [Retries that outlive a console's disk](retries.md) | Superseded by the row above: each console searched the log for its own keys. |
 | ["Cancelled" and an old disk](cancellation.md) | A routine command with targets is not sent after a restart, so "cancelled" is prompt and true. |
 | [What travels with a command](command-body.md) | A fourth kind of body, with a short head. Only an expiry that the sender chose travels. |
+| [Compressing commands](compression.md) | Bare zstd blocks, with a dictionary that is bound to the mesh's id. A zone's commands at a peak take a third of the time. |
 | [Packing short commands](packing.md) | Commands wait for company only in a busy or waking mesh. At 100 a second, p99 fell from 130 s to 2.5. |
 | [Proofs in a frame that is already full](proofs.md) | A signature where it is free, and else a MAC of five bytes for each target. Eight were too slow. |
 

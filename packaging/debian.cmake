@@ -61,7 +61,7 @@ set(CPACK_DEBIAN_CORE_PACKAGE_NAME libemberline-dev)
 set(CPACK_DEBIAN_CORE_PACKAGE_SECTION libdevel)
 set(CPACK_DEBIAN_CORE_DESCRIPTION "The protocol, its store and its bundles as static C++20 libraries.")
 set(CPACK_DEBIAN_CORE_PACKAGE_DEPENDS libboost1.81-dev libfmt-dev libisal-dev libspdlog-dev libsqlite3-dev libssl-dev
-    libutf8proc-dev libxxhash-dev nlohmann-json3-dev pkgconf)
+    libutf8proc-dev libxxhash-dev libzstd-dev nlohmann-json3-dev pkgconf)
 list(JOIN CPACK_DEBIAN_CORE_PACKAGE_DEPENDS ", " CPACK_DEBIAN_CORE_PACKAGE_DEPENDS)
 
 if(CMAKE_CROSSCOMPILING)
@@ -71,7 +71,7 @@ if(CMAKE_CROSSCOMPILING)
   set(CPACK_DEBIAN_UNIT_PACKAGE_SHLIBDEPS OFF)
   string(APPEND CPACK_DEBIAN_UNIT_PACKAGE_DEPENDS ", libc6 (>= 2.36), libcsv3, libfmt9, libgcc-s1, libisal2, "
          "libmosquitto1, libspdlog1.10-fmt9, libsqlite3-0, libssl3, libstdc++6 (>= 12), libsystemd0, "
-         "libutf8proc2, libxxhash0")
+         "libutf8proc2, libxxhash0, libzstd1")
 endif()
 
 include(CPack)

@@ -1,6 +1,6 @@
 #include "bundle/mesh_document.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <xxhash.h>
 
 #include "bundle/names_file.h"
@@ -28,13 +28,24 @@ std::string checksum(const json& document) {
     return hex_name(XXH3_64bits(text.data(), text.size()));
 }
 
+// A mesh that has a dictionary keeps its id under this mask. So a unit with any other dictionary, or none, is
+// of another mesh, and can never take a command for something else.
+MeshId masked(MeshId mesh, const Dictionary& dictionary) {
+    return MeshId{fmt::underlying(mesh) ^ XXH3_64bits(dictionary.bytes().data(), dictionary.bytes().size())};
+}
+
 }  // namespace
 
 json mesh_to_json(const Bundle& bundle) {
-    json document{{"mesh", hex_name(bundle.config.mesh)},
-                  {"key", key_to_hex(bundle.config.key)},
+    json document{{"key", key_to_hex(bundle.config.key)},
                   {"nodes_at_founding", bundle.config.nodes_at_founding},
                   {"founders", json::array()}};
+    if (const Dictionary& dictionary = bundle.config.dictionary; dictionary.empty()) {
+        document["mesh"] = hex_name(bundle.config.mesh);
+    } else {
+        document["dictionary"] = key_to_hex(dictionary.bytes());
+        document["masked_mesh"] = hex_name(masked(bundle.config.mesh, dictionary));
+    }
     for (const Founder& founder : bundle.config.founders) {
         document["founders"].push_back({{"node", founder.node}, {"boot", hex_name(founder.boot)}});
     }
@@ -53,7 +64,12 @@ json mesh_to_json(const Bundle& bundle) {
 
 Bundle mesh_from_json(const json& document) {
     Bundle bundle;
-    bundle.config.mesh = from_hex<MeshId>(document.at("mesh"));
+    if (document.contains("dictionary")) {
+        bundle.config.dictionary = Dictionary{bytes_from_hex(document.at("dictionary").get<std::string>())};
+        bundle.config.mesh = masked(from_hex<MeshId>(document.at("masked_mesh")), bundle.config.dictionary);
+    } else {
+        bundle.config.mesh = from_hex<MeshId>(document.at("mesh"));
+    }
     bundle.config.key = key_from_hex(document.at("key").get<std::string>());
     bundle.config.nodes_at_founding = document.value("nodes_at_founding", std::size_t{0});
     bundle.config.radio.slowdown = std::clamp(document.value("slowdown", 1), 1, slowdown_max);

@@ -1,1 +1,2 @@
-emberline_layer(core OpenSSL::Crypto PkgConfig::ISAL PkgConfig::UTF8PROC PkgConfig::XXHASH Boost::headers fmt::fmt)
+emberline_layer(core OpenSSL::Crypto PkgConfig::ISAL PkgConfig::UTF8PROC PkgConfig::XXHASH PkgConfig::ZSTD
+                Boost::headers fmt::fmt)

@@ -4,6 +4,7 @@
 #include <sstream>
 
 #include "core/base/names.h"
+#include "scenario/command_lines.h"
 #include "scenario/scenario.h"
 #include "scenario/tables.h"
 #include "table/csv_writer.h"
@@ -119,13 +120,21 @@ void save_scenario(const Scenario& scenario, const fs::path& folder) {
     for (const Fault& fault : scenario.faults) {
         faults.push_back(fault_table(fault));
     }
+    toml::table load{{"commands", "commands.csv"}};
+    for (const auto& [key, lines] : {std::pair{"texts", &scenario.texts}, {"samples", &scenario.samples}}) {
+        if (!lines->empty()) {
+            const std::string file = std::string{key} + ".txt";
+            write_command_lines(folder / file, *lines);
+            load.insert(key, file);
+        }
+    }
     toml::table document{{"name", scenario.name},
                          {"seed", static_cast<std::int64_t>(scenario.seed)},
                          {"warmup_s", to_seconds(scenario.warmup)},
                          {"duration_s", to_seconds(scenario.duration)},
                          {"radio", radio_table(scenario.radio)},
                          {"field", toml::table{{"nodes", "nodes.csv"}, {"moves", "moves.csv"}}},
-                         {"load", toml::table{{"commands", "commands.csv"}}},
+                         {"load", load},
                          {"fault", faults}};
     for (const Rezoning& rezoning : scenario.rezonings) {
         document.emplace<toml::array>("rezoning")

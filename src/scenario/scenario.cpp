@@ -24,6 +24,9 @@ std::size_t Scenario::index_of(NodeId id) const {
 }
 
 Bytes command_payload(const Scenario& scenario, std::size_t command) {
+    if (!scenario.texts.empty()) {
+        return scenario.texts.at(command);
+    }
     Random random = stream_of(scenario.seed, Stream::payload, command);
     Bytes payload(scenario.commands.at(command).bytes);
     std::ranges::generate(payload, [&] { return static_cast<std::uint8_t>(random.next()); });

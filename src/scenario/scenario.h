@@ -140,6 +140,9 @@ struct Scenario {
     std::vector<Fault> faults;             // in order of their start
     std::vector<Rezoning> rezonings;       // in time order
 
+    std::vector<Bytes> texts;    // if any: the commands' payloads, in their order
+    std::vector<Bytes> samples;  // if any: what the mesh's dictionary is made from
+
     // A node's place in `nodes`.
     [[nodiscard]] std::optional<std::size_t> find(NodeId id) const;
     [[nodiscard]] std::size_t index_of(NodeId id) const;  // of a node that exists
@@ -153,7 +156,7 @@ inline constexpr std::string_view scenario_file_name = "scenario.toml";
 // Writes scenario.toml and its tables into `folder`. Loading them gives the same scenario.
 void save_scenario(const Scenario& scenario, const std::filesystem::path& folder);
 
-// The payload of scenario.commands[command]: random bytes, the same on every machine.
+// The payload of scenario.commands[command]: its text, or else random bytes, the same on every machine.
 [[nodiscard]] Bytes command_payload(const Scenario& scenario, std::size_t command);
 // What its client submits: as `emberline send` does, but never to expire. The retry key is `command`.
 [[nodiscard]] Submission submission_of(const Scenario& scenario, std::size_t command);

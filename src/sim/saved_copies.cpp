@@ -21,7 +21,7 @@ void SavedCopies::see_view(const Membership& membership) {
 }
 
 void SavedCopies::see_write(NodeId node, const WriteBatch& batch, TrueTime now,
-                            std::optional<TrueTime> time_zero) {
+                            std::optional<TrueTime> time_zero, const Dictionary& dictionary) {
     for (const auto& [key, value] : batch.records) {
         if (!value || !key.starts_with(message_key_prefix)) {
             continue;
@@ -32,7 +32,8 @@ void SavedCopies::see_write(NodeId node, const WriteBatch& batch, TrueTime now,
         }
         const TrueTime stamped = time_zero ? std::max(now, *time_zero + message.stamp * stamp_tick) : now;
         for (Draft& command : commands_in(message)) {
-            const Entry entry = open_entry(0, {.kind = command.kind, .body = std::move(command.body)});
+            const Entry entry = open_entry(
+                0, {.kind = command.kind, .body = std::move(command.body), .dictionary = dictionary});
             copies_.try_emplace({message.stamp, digest_of(entry.payload)}, Copies{.first = stamped})
                 .first->second.nodes.insert(node);
         }

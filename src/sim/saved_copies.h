@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "core/base/dictionary.h"
 #include "core/port/disk.h"
 #include "core/replica/order/watermarks.h"
 #include "record/recorder.h"
@@ -18,8 +19,8 @@ public:
     void see_survivors(std::set<NodeId> voters) { survivors_.insert(std::move(voters)); }
     // A source with a slow disk stamps ahead, and keeps the message until that time comes. For such a node,
     // `time_zero` is when its mesh time was 0.
-    void see_write(NodeId node, const WriteBatch& batch, TrueTime now,
-                   std::optional<TrueTime> time_zero = {});
+    void see_write(NodeId node, const WriteBatch& batch, TrueTime now, std::optional<TrueTime> time_zero = {},
+                   const Dictionary& dictionary = {});
     // The log has passed them.
     void forget_before(Stamp stamp);
 

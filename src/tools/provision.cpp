@@ -8,6 +8,7 @@
 #include "core/base/names.h"
 #include "field/add_authority.h"
 #include "field/founders.h"
+#include "scenario/command_lines.h"
 #include "tools/commands.h"
 #include "tools/roster_change.h"
 
@@ -21,6 +22,7 @@ struct ProvisionOptions {
     std::vector<NodeId> replace;
     std::vector<NodeId> not_founders;
     std::optional<int> slowdown;
+    std::filesystem::path samples;
     bool adds_authority = false;
     bool demands_proof = false;
     bool rename = false;
@@ -142,6 +144,10 @@ void tell_of_authority(const ProvisionOptions& options, const std::vector<NodeId
     output.result({{"folder", options.desk.folder.string()}, {"missing", missing}}, words);
 }
 
+Dictionary dictionary_of(const ProvisionOptions& options) {
+    return options.samples.empty() ? Dictionary{} : Dictionary::learn(read_command_lines(options.samples));
+}
+
 // The command that founded a mesh may be run again, so an option is wrong only if it asks for a change.
 void require_same_settings(const ProvisionOptions& options, const std::string& folder) {
     const Register known = read_register(options.desk.folder);
@@ -153,6 +159,12 @@ void require_same_settings(const ProvisionOptions& options, const std::string& f
     if (options.slowdown && options.slowdown != known.mesh.config.radio.slowdown) {
         throw InputError(
             fmt::format("the mesh in {} has its slow-down; for another, give a new folder as --out", folder));
+    }
+    if (!options.samples.empty() && dictionary_of(options) != known.mesh.config.dictionary) {
+        throw InputError(fmt::format(
+            "the mesh in {} was not founded with these samples, and its dictionary never changes; leave out "
+            "--samples, or give a new folder as --out",
+            folder));
     }
     if (options.demands_proof && !known.authority.policy.demands_proof) {
         throw InputError("--require-proof goes with a new mesh, or with --add-authority");
@@ -229,8 +241,9 @@ ExitCode run_provision(const ProvisionOptions& options, Output& output) {
                           tell_of_authority(options, {missing.begin(), missing.end()}, output);
                       });
     } else if (founding) {
-        tell(found_mesh(draw_mesh(roster, options.not_founders, options.slowdown.value_or(1)), roster,
-                        options.desk.folder, progress, {options.demands_proof}));
+        Bundle mesh = draw_mesh(roster, options.not_founders, options.slowdown.value_or(1));
+        mesh.config.dictionary = dictionary_of(options);
+        tell(found_mesh(mesh, roster, options.desk.folder, progress, {options.demands_proof}));
     } else {
         if (is_change) {
             require_extensible(roster, options.replace, options.desk.folder);
@@ -266,12 +279,18 @@ void add_provision_command(Command program) {
     command.option("--not-founders", options.not_founders, "Nodes that must not found the new mesh");
     command.option("--slowdown", options.slowdown, "Run the new mesh this many times slower, for slow radios")
         .between(1, slowdown_max);
+    const Option samples =
+        command
+            .option("--samples", options.samples,
+                    "Typical commands, one on each line. The new mesh compresses whatever is like them")
+            .value_name("FILE");
     command.flag("--require-proof", options.demands_proof,
                  "Have the new mesh sign every broadcast, even one that then takes a second frame");
     command.flag("--add-authority", options.adds_authority, "Give a mesh of release 1.0.0 its authority key")
         .excludes(replace)
         .excludes(rename)
-        .excludes(retire);
+        .excludes(retire)
+        .excludes(samples);
     command.option("--timeout", options.desk.timeout_s, "The longest wait for that console")
         .value_name("SECONDS");
     options.desk.node.add_options(command);

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "bundle/secrets.h"
 #include "cli/frame/wording.h"
 #include "cli/operate/log_file.h"
 #include "cli/operate/log_source.h"
@@ -53,16 +54,21 @@ std::string instructions(const Bundle& mesh, const fs::path& folder) {
 struct Settings {
     int slowdown = 1;
     bool demands_proof = false;
+    Dictionary dictionary;  // the inherited entries need it
 };
 
 Settings settings_of(const NodeTarget& node) {
     if (!node.bundle()) {
         const nlohmann::json status = node.ask("GET", "/v1/status");
-        return {status.value("provisioned_slowdown", status.at("radio").at("slowdown")),
-                status.at("demands_proof")};
+        return {
+            status.value("provisioned_slowdown", status.at("radio").at("slowdown")),
+            status.at("demands_proof"),
+            status.value("dictionary_bytes", 0) > 0
+                ? Dictionary{bytes_from_hex(node.ask("GET", "/v1/dictionary").at("hex").get<std::string>())}
+                : Dictionary{}};
     }
     const NodeConfig config = read_bundle(*node.bundle()).config;
-    return {config.radio.slowdown, config.credentials.policy.demands_proof};
+    return {config.radio.slowdown, config.credentials.policy.demands_proof, config.dictionary};
 }
 
 // Copies the chosen node's log, checking it, and makes it `mesh`'s inheritance, hashed for mesh `heir`.
@@ -131,6 +137,7 @@ ExitCode start_successor(const SuccessorOptions& options, Output& output) {
     roster.require_trusted_labels();
     const Settings old = settings_of(options.node);
     Bundle mesh = draw_mesh(roster, options.not_founders, options.slowdown.value_or(old.slowdown));
+    mesh.config.dictionary = old.dictionary;
     // The copy waits beside the folder, which must be empty when the mesh is founded.
     const fs::path copy_path = (fs::weakly_canonical(fs::absolute(options.folder)) / "")
                                    .parent_path()

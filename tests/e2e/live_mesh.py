@@ -147,7 +147,7 @@ class LiveNode:
 class LiveMesh:
     """Consoles have the first ids. Every node hears every other, and a tenth of the frames are lost."""
 
-    def __init__(self, program, folder, consoles, relays, slowdown=None, labels=None):
+    def __init__(self, program, folder, consoles, relays, slowdown=None, labels=None, samples=None):
         """`labels` has the name and the zones of some ids, as a roster's two cells."""
         self.program = program
         self.folder = folder
@@ -160,8 +160,11 @@ class LiveMesh:
         (folder / "scenario.toml").write_text(
             'seed = 1\nwarmup_s = 10\nduration_s = 3600\n[radio]\nmodel = "disc"\nrange_m = 500\nloss = 0.1\n'
             '[field]\nnodes = "nodes.csv"\n[load]\ncommands = "commands.csv"\n')
-        pace = ["--slowdown", str(slowdown)] if slowdown else []
-        subprocess.run([program, "provision", "nodes.csv", "--out", "bundles", *pace], cwd=folder, check=True)
+        options = ["--slowdown", str(slowdown)] if slowdown else []
+        if samples:
+            (folder / "samples.txt").write_text(samples)
+            options += ["--samples", "samples.txt"]
+        subprocess.run([program, "provision", "nodes.csv", "--out", "bundles", *options], cwd=folder, check=True)
         self.nodes = [LiveNode(self, place + 1) for place in range(len(roles))]
         self.consoles, self.relays = self.nodes[:consoles], self.nodes[consoles:]
         self.medium_address = "127.0.0.1:0"

@@ -104,11 +104,15 @@ def test_it_has_every_route_and_option_of_the_node_and_no_other(lone_console, op
 def test_every_answer_fits_it_and_every_field_of_it_is_answered(named_mesh, operations, cli, tmp_path):
     call = Client(operations)
     (tmp_path / "overtaking").mkdir()
-    small = LiveMesh(named_mesh.program, tmp_path / "overtaking", consoles=1, relays=1, labels={2: "gate,north"})
+    small = LiveMesh(named_mesh.program, tmp_path / "overtaking", consoles=1, relays=1, labels={2: "gate,north"},
+                     samples="open\nclose")
     with contextlib.closing(small):
         small.start_medium()
         small.start_with_queued([{"targets": "1,2", "retry_key": "a"}, {"targets": "zone:north", "urgent": "true"}])
         call(small.nodes[0], "GET", "/v1/log", follow="true", limit=2)
+        compressed = small.nodes[0].send(b"close " * 9)["index"]
+        call(small.nodes[0], "GET", "/v1/log", follow="true", limit=compressed)
+        call(small.nodes[0], "GET", "/v1/dictionary")
     console, (gate, siren) = named_mesh.consoles[0], named_mesh.relays[:2]
     command = call(console, "POST", "/v1/commands", b"close", targets="zone:north", wait="delivered",
                    retry_key="a").json

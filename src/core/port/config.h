@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/base/dictionary.h"
 #include "core/base/types.h"
 #include "core/port/caps.h"
 #include "core/port/credentials.h"
@@ -36,6 +37,7 @@ struct NodeConfig {
     Incarnation incarnation;  // its enrolment's; all zeros if it has none
     MeshId mesh{};
     MeshKey key{};
+    Dictionary dictionary;
     Credentials credentials;
     std::vector<Founder> founders;
     Inheritance inheritance;

@@ -75,6 +75,11 @@ std::vector<Api::Route> Api::make_routes() {
         {"POST", "/v1/start-at-present", [this](const Call& call) { start_at_present(call); }},
         {"GET", "/v1/orders", [this](const Call& call) { list_orders(call); }},
         {"POST", "/v1/orders", [this](const Call& call) { carry_order(call); }},
+        {"GET", "/v1/dictionary",
+         [this](const Call& call) {
+             const QueryOptions none{call.request, {}};
+             call.exchange->reply({.body = to_line(dictionary_document(host_.config().dictionary))});
+         }},
         {"GET", "/metrics", [this](const Call& call) { answer_metrics(call); }},
     };
 }

@@ -25,6 +25,7 @@ using Document = nlohmann::ordered_json;
 [[nodiscard]] Document entry_document(MeshId mesh, const Entry& entry, const Freshness& freshness);
 [[nodiscard]] Document command_document(const NodeConfig& console, const CommandReport& report,
                                         const RosterLog& roster);
+[[nodiscard]] Document dictionary_document(const Dictionary& dictionary);
 [[nodiscard]] Document orders_in_force_document(const OrdersInForce& in_force);
 [[nodiscard]] Document status_document(const NodeConfig& config, const NodeStatus& status, Instant now);
 

@@ -31,6 +31,17 @@ void read_if_given(const nlohmann::json& document, const char* key, std::optiona
     }
 }
 
+// An entry that does not unpack has no payload, but keeps its place in the log.
+void read_payload(const nlohmann::json& document, Entry& entry) {
+    if (document.contains("compressed_base64")) {
+        entry.compressed = from_base64(document.at("compressed_base64"));
+    }
+    if (const std::string digits = document.at("payload_base64");
+        entry.compressed.empty() || !digits.empty()) {
+        entry.payload = from_base64(digits);
+    }
+}
+
 void read_address(const nlohmann::json& document, Entry& entry) {
     std::optional<std::string> zone;
     std::optional<std::string> subject;
@@ -78,11 +89,11 @@ LogLine parse_log_line(std::string_view line) {
                        .entry = {.index = document.at("index"),
                                  .console = document.at("console"),
                                  .stamp = document.at("stamp"),
-                                 .payload = from_base64(document.at("payload_base64")),
                                  .hash = from_hex(document.at("hash")),
                                  .targets = document.at("targets").get<std::vector<NodeId>>(),
                                  .waited_s = document.at("waited_s")},
                        .freshness = freshness_in(document)};
+        read_payload(document, parsed.entry);
         read_address(document, parsed.entry);
         read_if_given(document, "if_quiet_since", parsed.entry.if_quiet_since);
         read_if_given(document, "expires_after_s", parsed.entry.expires_after_s);

@@ -24,11 +24,16 @@ void EntryStore::put(LogIndex index, const StoredEntry& entry) {
 }
 
 std::optional<StoredEntry> EntryStore::peek(LogIndex index) const {
+    std::optional<StoredEntry> entry;
     if (const Bytes* unsaved = writes_.find_entry(index)) {
-        return decode_stored(*unsaved);
+        entry = decode_stored(*unsaved);
+    } else if (const std::optional<Bytes> saved = reader_.read_entry(index)) {
+        entry = decode_stored(*saved);
     }
-    const std::optional<Bytes> saved = reader_.read_entry(index);
-    return saved ? decode_stored(*saved) : std::nullopt;
+    if (entry) {
+        entry->dictionary = dictionary_;
+    }
+    return entry;
 }
 
 std::optional<StoredEntry> EntryStore::read(LogIndex index) {

@@ -14,6 +14,9 @@ class EntryStore {
 public:
     EntryStore(LogState state, const LogReader& reader, WriteQueue& writes, std::size_t unsaved_max);
 
+    // Every entry that is read then comes with it.
+    void set_dictionary(Dictionary dictionary) { dictionary_ = std::move(dictionary); }
+
     [[nodiscard]] const LogState& state() const { return state_; }
     [[nodiscard]] LogState& change();
     [[nodiscard]] bool has_changed() const { return changed_; }
@@ -42,6 +45,7 @@ private:
     const LogReader& reader_;
     WriteQueue& writes_;
     std::size_t unsaved_max_;
+    Dictionary dictionary_;
     bool changed_ = false;
     std::uint64_t entries_damaged_ = 0;
 };

@@ -95,7 +95,8 @@ std::optional<LogRecords> decode_log_records(const NodeConfig& config, const Rec
     LogRecords log{.state = blank_state(config),
                    .late_start_ordered = records.contains(log_late_start_key),
                    .blank = blank_state(config),
-                   .inherited = config.inheritance.entries};
+                   .inherited = config.inheritance.entries,
+                   .dictionary = config.dictionary};
     for (const auto& [key, bytes] : records) {
         BitReader in{bytes};
         if (key == log_state_key) {

@@ -42,6 +42,7 @@ struct LogRecords {
     bool late_start_ordered = false;
     LogState blank;          // as in an empty folder
     LogIndex inherited = 0;  // the entries of the mesh that this one succeeds
+    Dictionary dictionary;
 };
 
 [[nodiscard]] Bytes encode_log_state(const LogState& state);

@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "core/base/dictionary.h"
 #include "core/replica/order/message.h"
 
 namespace emberline {
@@ -26,6 +27,7 @@ struct StoredEntry {
     // For each key that it names, how far back the last entry with that key is. Only on disk, once judged.
     std::vector<LogIndex> links;
     std::optional<LogIndex> repeat_of;  // likewise: its first try, or 0 if an urgent command cancelled that
+    Dictionary dictionary;              // never saved: its log's, so that no reader can be without it
     bool operator==(const StoredEntry&) const = default;
 };
 

@@ -7,6 +7,7 @@
 
 #include "core/base/short_text.h"
 #include "core/service/command/address.h"
+#include "core/service/command/compression.h"
 
 namespace emberline {
 
@@ -35,10 +36,15 @@ constexpr unsigned brief_targeted =
 constexpr unsigned brief_target_order = 10;
 constexpr unsigned brief_waited_order = 1;
 
+// A body with only an address has a kind of its own, so this first byte is free. An extended head follows it.
+constexpr unsigned compressed_mark = 1U | address_field << 1U;
+constexpr unsigned compressed_mark_bits = 1 + field_bits;
+
 struct Head {
     unsigned fields = 0;
     bool is_brief = false;
     bool has_try_tag = false;  // a brief body says so after its fields
+    bool is_compressed = false;
 
     [[nodiscard]] ProofKind proof() const { return static_cast<ProofKind>(fields >> proof_shift); }
 };
@@ -223,7 +229,9 @@ Head head_with(unsigned flags) {
 }
 
 MessageKind write_head(BitWriter& out, Head head) {
-    if (head.fields == 0 || head.fields == address_field) {
+    if (head.is_compressed) {
+        out.bits(compressed_mark, compressed_mark_bits);
+    } else if (head.fields == 0 || head.fields == address_field) {
         return head.fields == 0 ? MessageKind::plain : MessageKind::addressed;
     }
     out.flag(!head.is_brief);
@@ -231,15 +239,25 @@ MessageKind write_head(BitWriter& out, Head head) {
     return MessageKind::extended;
 }
 
+Head read_extended_head(BitReader& in) {
+    if (!in.flag()) {
+        return {in.flag() ? brief_targeted : brief_broadcast, true};
+    }
+    return head_with(static_cast<unsigned>(in.bits(field_bits)));
+}
+
 Head read_head(BitReader& in, MessageKind kind) {
     if (kind != MessageKind::extended) {
         return {kind == MessageKind::addressed ? address_field : 0U};
     }
-    if (!in.flag()) {
-        return {in.flag() ? brief_targeted : brief_broadcast, true};
+    Head head = read_extended_head(in);
+    if (head.fields == address_field) {
+        head = read_extended_head(in);
+        head.is_compressed = true;
+    } else if (head.fields == 0) {
+        in.fail();
     }
-    const std::uint64_t fields = in.bits(field_bits);
-    return head_with(static_cast<unsigned>(fields != 0 ? fields : in.fail()));
+    return head;
 }
 
 void write_brief_fields(BitWriter& out, const Entry& entry) {
@@ -319,7 +337,7 @@ std::size_t proof_bytes(ProofKind kind, std::size_t targets) {
 
 std::optional<std::string> command_body_fault(const Entry& entry) {
     const std::vector<NodeId>& targets = entry.targets;
-    if (entry.payload.empty()) {
+    if (payload_on_air(entry).empty()) {
         return "a command needs at least one byte";
     }
     if (targets.size() > targets_max) {
@@ -358,10 +376,11 @@ std::optional<std::string> command_body_fault(const Entry& entry) {
 
 Draft seal(const Entry& entry) {
     BitWriter out;
-    const Head head = head_of(entry);
+    Head head = head_of(entry);
+    head.is_compressed = !entry.compressed.empty();
     const MessageKind kind = write_head(out, head);
     head.is_brief ? write_brief_fields(out, entry) : write_fields(out, entry);
-    out.raw(entry.payload);
+    out.raw(payload_on_air(entry));
     out.raw(entry.proof.bytes);
     return {kind, std::move(out).take()};
 }
@@ -384,7 +403,10 @@ Entry open_entry(LogIndex index, const StoredEntry& stored) {
         return empty;
     }
     const ByteView proof = rest.last(proof_length);
-    entry.payload.assign(rest.begin(), proof.begin());
+    (head.is_compressed ? entry.compressed : entry.payload).assign(rest.begin(), proof.begin());
+    if (head.is_compressed) {
+        entry.payload = unpacked(entry.compressed, stored.dictionary);
+    }
     entry.proof = {head.proof(), {proof.begin(), proof.end()}};
     return entry;
 }

@@ -19,6 +19,9 @@ inline constexpr std::uint32_t carried_lead_max = (1U << carried_lead_bits) - 1;
 // years. Longer ones slow every command; journal/proofs.md has the figures.
 inline constexpr std::size_t mac_bytes = 5;
 
+// What a body's head grows by if its payload is compressed.
+inline constexpr std::size_t compressed_head_bytes_max = 2;
+
 [[nodiscard]] std::size_t proof_bytes(ProofKind kind, std::size_t targets);
 
 // Why this cannot be a command, in words; nothing if it can.

@@ -86,12 +86,18 @@ struct Entry {
     // Of its stamp over mesh time, at most. Only if it is unusual, or the radio is slowed.
     std::optional<std::uint32_t> lead;
     Proof proof;
+    // If there is any, it travels in the payload's place. The payload is empty if it does not unpack.
+    Bytes compressed;
     // The hash covers every field but these three.
     Verdict verdict = Verdict::applies;
     std::optional<LogIndex> repeat_of;
     bool authenticated = false;  // this node has checked the proof, and it holds
     bool operator==(const Entry&) const = default;
 };
+
+[[nodiscard]] inline const Bytes& payload_on_air(const Entry& entry) {
+    return entry.compressed.empty() ? entry.payload : entry.compressed;
+}
 
 // What is left of `known` where time may have passed uncounted.
 [[nodiscard]] inline Freshness without_upper_bound(const Entry& entry, const Freshness& known = {}) {

@@ -8,15 +8,32 @@ namespace emberline {
 
 static_assert(entry_keys_max <= entry_links_max && pack_commands_max <= message_entries_max);
 
+namespace {
+
+// An entry is announced as it came from the air, which brings no dictionary.
+EntryListener with_dictionary(EntryListener listener, const Dictionary& dictionary) {
+    if (!listener || dictionary.empty()) {
+        return listener;
+    }
+    return [listener = std::move(listener), dictionary](LogIndex index, StoredEntry entry) {
+        entry.dictionary = dictionary;
+        listener(index, entry);
+    };
+}
+
+}  // namespace
+
 Log::Log(LogRecords records, const LogReader& reader, WriteQueue& writes, EntryListener on_entry,
          const Caps& caps)
-    : replica::Log(records, reader, writes, std::move(on_entry), caps),
+    : replica::Log(records, reader, writes, with_dictionary(std::move(on_entry), records.dictionary), caps),
       repeats_(state(),
                [this](LogIndex index) {
                    return index < first_index() ? entry_store().peek(index) : entry_store().read(index);
                },
                {records.notes, writes}),
-      conditions_(entry_store(), writes, repeats_, std::move(records.last_named)) {}
+      conditions_(entry_store(), writes, repeats_, std::move(records.last_named)) {
+    entry_store().set_dictionary(records.dictionary);
+}
 
 std::vector<Draft> Log::split(const Message& message) const {
     return commands_in(message);

@@ -25,12 +25,18 @@ bool have_same_words(const Entry& one, const Entry& other) {
            (one.subject == other.subject || plain_name(one.subject) == plain_name(other.subject));
 }
 
+// Anyone with the mesh's key can unpack a signed broadcast into one that is too long to need a signature.
+bool has_shed_its_proof(const Entry& first, const Entry& later) {
+    return first.proof.kind == ProofKind::none && later.proof.kind != ProofKind::none &&
+           payload_on_air(first).size() > payload_on_air(later).size();
+}
+
 // Two tries differ in their targets if one was overtaken, or a name has moved in between.
 Kind as_try_of(const Entry& later, const TryTag& tag, const Entry& first,
                const Repeats::NameJudge& has_stale_name) {
     const std::optional<TryTag> first_tag = try_tag_of(first);
     if (!first_tag || !have_same_hash(*first_tag, tag) || !have_same_words(first, later) ||
-        (tag.demands_proof && first.proof.kind == ProofKind::none)) {
+        (tag.demands_proof && first.proof.kind == ProofKind::none) || has_shed_its_proof(first, later)) {
         return Kind::none;
     }
     if (std::ranges::includes(first.targets, later.targets)) {

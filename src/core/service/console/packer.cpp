@@ -3,6 +3,7 @@
 #include "core/replica/order/view.h"
 #include "core/service/command/command_body.h"
 #include "core/service/command/command_pack.h"
+#include "core/service/command/compression.h"
 
 namespace emberline {
 
@@ -89,7 +90,9 @@ bool Packer::add(std::vector<Entry>& message, Entry entry, const BookedCommand& 
     // Units that such an entry does not name must know whether it counts.
     const bool is_signed = command.submission.demands_proof || !entry.overtaken.empty() ||
                            try_tag_of(entry).value_or(TryTag{}).is_remainder;
+    // In this order, since only payloads of certain lengths are looked for under a short tag.
     fit_tag(entry, is_signed);
+    compress(entry, prover_.config().dictionary);
     std::vector<Entry> longer = message;
     longer.push_back(std::move(entry));
     prover_.choose_proofs(longer, is_signed);
@@ -116,6 +119,7 @@ void Packer::stop_gathering_if_full(Instant now) {
         Entry entry = entry_of(command);
         date(entry, command, now, 0);
         entry.retry_tag = has_key(command) ? std::optional{packed({.is_checked = true})} : std::nullopt;
+        compress(entry, prover_.config().dictionary);
         const std::size_t share = seal(entry).body.size() + 1;
         bytes += share;
         if (command.submission.urgent || bytes + share >= pack_bytes_max) {

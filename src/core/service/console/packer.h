@@ -5,8 +5,8 @@
 
 namespace emberline {
 
-// Makes messages of commands: it dates their entries, fits their tags and proofs to the frame, and says when
-// a short command should wait for company.
+// Makes messages of commands: it dates and compresses their entries, fits their tags and proofs to the frame,
+// and says when a short command should wait for company.
 class Packer {
 public:
     Packer(Prover prover, Pace pace, const WaitingLine& line) : prover_(prover), pace_(pace), line_(line) {}

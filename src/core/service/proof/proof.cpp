@@ -15,13 +15,7 @@ static_assert(maced_body_bytes_max <= fragment_bytes);
 
 constexpr std::string_view proof_purpose = "emberline command";
 
-}  // namespace
-
-void set_blank_proof(Entry& entry, ProofKind kind) {
-    entry.proof = {kind, Bytes(proof_bytes(kind, entry.targets.size()))};
-}
-
-ProofKind weakest_proof(const Entry& entry) {
+ProofKind weakest_for_length(const Entry& entry) {
     auto fits_with = [trial = entry](ProofKind kind, std::size_t bytes_max) mutable {
         set_blank_proof(trial, kind);
         return seal(trial).body.size() <= bytes_max;
@@ -37,6 +31,23 @@ ProofKind weakest_proof(const Entry& entry) {
     const std::size_t more = try_tag_of(entry).value_or(TryTag{}).is_short ? 1 : 0;
     return fits_with(ProofKind::none, unproven_body_bytes_max + more) ? ProofKind::none
                                                                       : ProofKind::signature;
+}
+
+}  // namespace
+
+void set_blank_proof(Entry& entry, ProofKind kind) {
+    entry.proof = {kind, Bytes(proof_bytes(kind, entry.targets.size()))};
+}
+
+// Compression may win a command a signature, but never loses it one.
+ProofKind weakest_proof(const Entry& entry) {
+    const ProofKind weakest = weakest_for_length(entry);
+    if (entry.compressed.empty() || weakest == ProofKind::signature) {
+        return weakest;
+    }
+    Entry plain = entry;
+    plain.compressed.clear();
+    return weakest_for_length(plain);
 }
 
 Bytes proven_text(MeshId mesh, std::span<const Entry> message) {

@@ -12,6 +12,7 @@ public:
     Prover(const NodeConfig& config, const Trust& trust) : config_(config), trust_(trust) {}
 
     [[nodiscard]] bool can_sign() const { return config_.credentials.signing.has_value(); }
+    [[nodiscard]] const NodeConfig& config() const { return config_; }
     // What the proof adds to a pack.
     [[nodiscard]] std::size_t pack_proof_bytes() const;
     // Gives the commands of one message blank proofs, so that it has its final length.

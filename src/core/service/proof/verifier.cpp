@@ -218,6 +218,9 @@ std::optional<ProofCheck> Verifier::check_of(const Entry& entry, Log& log) const
     if (has_admin_mark(entry.payload)) {
         return Finding::order;
     }
+    if (!entry.compressed.empty() && entry.payload.empty()) {
+        return Finding::forged;  // a console unpacks what it has compressed, before it sends it
+    }
     if (entry.index <= config_.inheritance.entries) {
         return std::ranges::binary_search(config_.inherited_forged, entry.index) ? Finding::forged
                                                                                  : Finding::unproven;

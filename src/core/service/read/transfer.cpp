@@ -5,6 +5,7 @@
 #include "core/base/require.h"
 #include "core/replica/log/recovery.h"
 #include "core/service/command/command_body.h"
+#include "core/service/command/compression.h"
 #include "core/service/command/judged_log.h"
 #include "core/service/roster/node_roster.h"
 
@@ -118,6 +119,12 @@ void LogImport::add(const Entry& entry, WriteBatch& batch) {
         return;  // the old mesh went on without its successor
     }
     chain_.add(entry);
+    // The hash covers only the compressed form.
+    if (!entry.compressed.empty() && unpacked(entry.compressed, config_.dictionary) != entry.payload) {
+        throw InputError(
+            fmt::format("entry {} does not unpack to its payload: the copy was changed, or is another mesh's",
+                        entry.index));
+    }
     if (entry.index == 1) {
         batch.records[log_copy_key] = std::nullopt;  // an earlier copy is being overwritten
     }
