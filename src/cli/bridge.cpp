@@ -8,6 +8,7 @@
 #include "bundle/private_files.h"
 #include "cli/bridge/bridge_session.h"
 #include "cli/bridge/broker_visit.h"
+#include "cli/bridge/cot_feed.h"
 #include "cli/commands.h"
 #include "cli/operate/node_target.h"
 #include "modem/wall_clock.h"
@@ -31,6 +32,8 @@ struct BridgeOptions {
     std::optional<std::string> user;
     std::optional<std::filesystem::path> password_file;
     std::optional<std::filesystem::path> ca_file;
+    std::optional<std::string> cot;
+    int cot_interval_s = 10;
 };
 
 Broker broker_of(const BridgeOptions& options) {
@@ -122,7 +125,25 @@ bool attempt(const std::function<void()>& work, std::string& trouble) {
     }
 }
 
+[[noreturn]] void run_cot_feed(const BridgeOptions& options, Output& output) {
+    const std::chrono::seconds interval{options.cot_interval_s};
+    CotFeed feed{options.cot.value(), interval, output};
+    for (std::string told;; std::this_thread::sleep_for(told.empty() ? interval : reconnect_interval)) {
+        std::string trouble;
+        attempt([&] { feed.send_table(options.node); }, trouble);
+        if (std::exchange(told, trouble) != trouble && !told.empty()) {
+            output.note(printable(told) + "; trying again");
+        }
+    }
+}
+
 [[noreturn]] void run_bridge(const BridgeOptions& options, Output& output) {
+    if (options.cot) {
+        run_cot_feed(options, output);
+    }
+    if (options.broker.empty() || options.cursor.empty()) {
+        throw InputError(options.broker.empty() ? "BROKER or --cot is required" : "--cursor is required");
+    }
     if (options.topic.empty() || options.topic.find_first_of("+#$") != std::string::npos) {
         throw InputError("--topic must be a name without +, # or $");
     }
@@ -164,19 +185,32 @@ bool attempt(const std::function<void()>& work, std::string& trouble) {
 }  // namespace
 
 void add_bridge_command(Command program) {
-    Command command =
-        program.subcommand({"bridge", "Publish the log to an MQTT broker, and take commands from it.",
-                            "emberline bridge 127.0.0.1:1883 --cursor bridge.json --data data/1"});
+    Command command = program.subcommand(
+        {"bridge", "Publish the log to an MQTT broker and take commands from it, or show the units in TAK.",
+         "emberline bridge 127.0.0.1:1883 --cursor bridge.json --data data/1\n"
+         "emberline bridge --cot udp:239.2.3.1:6969 --data data/1"});
     auto& options = command.state<BridgeOptions>();
-    command.option("BROKER", options.broker, "HOST or HOST:PORT; it must speak MQTT 5").required();
-    command.option("--cursor", options.cursor, "Where to keep the last index published").required();
+    const Option broker = command.option("BROKER", options.broker, "HOST or HOST:PORT; it must speak MQTT 5");
+    command.option("--cursor", options.cursor, "Where to keep the last index published; a broker needs it");
     command.option("--topic", options.topic, "Topics are TOPIC/NODE/log and so on");
     command.option("--from", options.from, "Where a new cursor begins").value_name("INDEX");
-    command.flag("--commands", options.commands, "Submit what is published to TOPIC/NODE/commands");
+    const Option commands =
+        command.flag("--commands", options.commands, "Submit what is published to TOPIC/NODE/commands");
     const Option user = command.option("--user", options.user, "The name to give the broker");
     command.option("--password-file", options.password_file, "A file that holds its password").needs(user);
     command.option("--ca-file", options.ca_file,
                    "Use TLS, and trust the authorities in this PEM file. Needed for another machine");
+    const Option cot = command
+                           .option("--cot", options.cot,
+                                   "In place of a broker: send the units as Cursor-on-Target, unencrypted, "
+                                   "to udp:HOST:PORT or -")
+                           .value_name("WHERE")
+                           .excludes(broker)
+                           .excludes(commands);
+    command.option("--cot-interval", options.cot_interval_s, "The pause after each table of units")
+        .value_name("SECONDS")
+        .between(1, 3600)
+        .needs(cot);
     options.node.add_options(command);
     command.on_run([&options](Output& output) -> ExitCode { run_bridge(options, output); });
 }

@@ -1,0 +1,73 @@
+#include "cli/operate/unit_words.h"
+
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "table/text.h"
+
+namespace emberline {
+namespace {
+
+using nlohmann::json;
+
+std::string ago(const json& age_s) {
+    constexpr int minute = 60;
+    const int seconds = age_s.get<int>();
+    return seconds < 2 * minute ? fmt::format("{} s ago", seconds)
+                                : fmt::format("{} min ago", seconds / minute);
+}
+
+}  // namespace
+
+std::string text_in(const json& value) {
+    return value.is_string() ? printable(value.get<std::string>()) : "";
+}
+
+std::string heard_words(const json& unit) {
+    const json& age = unit.at("heard_age_s");
+    if (unit.at("heard") == true) {
+        return ago(age);
+    }
+    return (unit.at("heard") == false ? "SILENT" : "unknown") + (age.is_null() ? "" : ", last " + ago(age));
+}
+
+// The command's own text comes last, so that it cannot pose as a remark.
+std::string command_words(const json& unit) {
+    const json& last = unit.at("last_command");
+    if (last.is_null()) {
+        return unit.at("last_command_known") == true ? "none" : "unknown";
+    }
+    // Only the unit itself can check a MAC.
+    const bool may_apply = last.at("verdict") == "applies" || last.at("verdict") == "unproven";
+    std::string fate = text_in(may_apply ? last.at("receipt") : last.at("verdict"));
+    fate = fate == "unknown" ? "outcome unknown" : fate;
+    if (!last.at("reason").is_null()) {
+        fate += " " + in_quotes(last.at("reason").get<std::string>());
+    }
+    return fmt::format("{}, {}: {}", last.at("index").dump(), fate,
+                       in_quotes(last.at("text").get<std::string>()));
+}
+
+// The state is as old as the unit's last answer, unless this says otherwise.
+std::string state_words(const json& unit) {
+    std::string state = text_in(unit.at("state"));
+    const json& age = unit.at("state_age_s");
+    if (age == unit.at("heard_age_s")) {
+        return state;
+    }
+    return age.is_null() ? "(unknown)" : fmt::format("(as of {}) {}", ago(age), state);
+}
+
+// A receipt brings a state, but no level.
+std::string battery_words(const json& unit) {
+    if (unit.at("battery").is_null()) {
+        return "";
+    }
+    const json& age = unit.at("battery_age_s");
+    return unit.at("battery").dump() + (age == unit.at("state_age_s") || age == unit.at("heard_age_s")
+                                            ? "%"
+                                            : fmt::format("% ({})", ago(age)));
+}
+
+}  // namespace emberline
