@@ -24,7 +24,7 @@ Compressing takes 20 to 50 µs and unpacking 4 to 6, called from Python on a bus
 
 ## What it gains
 
-[Performance](../docs/maintainers/performance.md#realistic-commands) has the figures. The gain is the second frame. A broadcast that fitted one frame gains a signature, and little time.
+[Performance](../docs/maintainers/performance.md#realistic-commands) has the figures. The gain is the second frame. A broadcast that fitted one frame gains a signature. At a peak its median fell by a tenth, but its p99 rose on two seeds of three, from 3.6 to 4.1 and 4.3 s. The cause was not traced.
 
 ## One meaning, for ever
 
