@@ -407,6 +407,7 @@ components:
         age_s: {type: number, nullable: true, description: "Its age when this line was written, rounded up; null if unknown."}
         catch_up: {type: boolean, description: "It is not live, so a later entry may supersede it already."}
         before_installation: {type: boolean, description: "It is older than this node's data folder, or may be."}
+        vs_installation: {type: string, enum: [before, after, unknown], description: "Which of the two the node can prove. It proves `before` only until its folder's first restart."}
         age_min_s: {type: number, description: "It is at least this old."}
         age_max_s: {type: number, nullable: true, description: "It is at most this old; null if there is no bound. Unlike `age_s`, it outlasts a restart."}
         since_stamp_s: {type: number, nullable: true, description: "The time since its stamp, unrounded and alike at every node. It is negative while the stamp lies ahead, and null if unknown."}

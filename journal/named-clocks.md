@@ -66,3 +66,20 @@ These are one seed, 144654. The new build has all the other changes of this rele
 ## What stays unknown
 
 A command of a folder's first 2 s may be from before it, since an entry tells its wait in whole seconds and omits a usual lead. A cure would add bytes to every command with targets, so that test still fails as expected.
+
+**A command that waits through a power cut in a folder's first minutes** may be older than it too (soak seed 950009). The unit had run 9 s, and was off from the cut until after the command, which had waited 13 s. Nothing joined the old clock to the new, so 9 s was all that it could prove.
+The one flag stood for both "is" and "may be", as `expired` once had. It keeps its meaning, since programs skip what has it, and `vs_installation` has the three answers. Making the flag null was rejected: a program would take that for false.
+The soak now allows no false `before` at all. For `unknown` it counts a unit's time off until it is in step again after a cut, where it had counted only the cut itself. That is looser.
+Seed 950009 then held in three runs, as did the record of one that had failed. Of the fresh seeds 971001 to 971012, none had a false `before`, and ten held. In 971002 and 971006 a founder says `unknown` of a command that waited through power cuts, for longer than the soak excuses. Whether it could have known is not worked out.
+
+**A new command's expiry after a power cut in a partition** (soak seed 940002) held in six further runs, so it was sought in the simulator: 36 nodes, of which a third boot a second earlier and are cut off for 15 to 25 s. The probe is in 4c3e19da.
+Nine of 60 seeds showed `unknown`, for up to 9 s after the heal. Of four traced seeds, one from a milder scene:
+
+| seeds | cause | tried |
+| --- | --- | --- |
+| three | The order had resumed, and all stepped at the heal. Each node doubts its step until it shares a name with a source, as designed | Nothing. It could believe a step once a source announces one as long, which would leave the first second or two |
+| one | A console settled on its side, stepped, and stamped under a new name as soon as it was admitted | Unsettling an applicant that steps. It halved one seed's readings, and left all nine seeds failing. Not adopted |
+
+Whether the soak's seed is one of these is not known. It stays open.
+
+**A stale "open" across a step** spares a newer "close" only if the gate knows ages. Without them the stamps make the "open" look later, and the gate does not move. Closing in every such doubt would also close against an operator who had countermanded it, so it is a known issue.

@@ -364,6 +364,7 @@ TEST(AgeStory, ACommandThatWaitedThroughALeapIsOlderThanAUnitInstalledMeanwhile)
     ASSERT_TRUE(mesh.run_until([&] { return mesh.status(gate).delivered == 2; }, 1min));
     for (int boot = 0; boot < 2; ++boot) {
         EXPECT_TRUE(freshness_at(mesh, gate, 1).before_installation);
+        EXPECT_EQ(freshness_at(mesh, gate, 1).is_surely_before_installation, boot == 0);
         EXPECT_FALSE(freshness_at(mesh, gate, 2).before_installation);
         mesh.crash(gate);
         mesh.boot(gate);
@@ -417,6 +418,7 @@ TEST(AgeStory, OpenBugACommandOfAFoldersFirstSecondsIsNotOlderThanIt) {
     ASSERT_TRUE(catches_up_with(mesh, gate, 1));
     ASSERT_TRUE(mesh.run_until([&] { return mesh.status(gate).installed.has_value(); }, 1min));
     const Freshness freshness = freshness_at(mesh, gate, 1);
+    EXPECT_FALSE(freshness.is_surely_before_installation);
     expect_open_bug([&] { EXPECT_FALSE(freshness.before_installation); });
 }
 

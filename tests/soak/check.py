@@ -322,10 +322,12 @@ class Judge:
         return [(since, until + RECONNECT_S) for since, until in spans]
 
     def uncounted(self, node, installed, until):
-        """The part of a folder's age that nobody can tell it: its time off in cuts to the whole field, and unsaved."""
+        """The part of a folder's age that nobody can tell it: what it had not saved, and its time off from a cut to the
+        whole field until it is in step again. Before that it has shared no clock that could measure the time."""
         cuts = [e for e in self.of["fault"] if e["what"] in WHOLE_FIELD and installed < e["t"] < until]
-        spells = [(off, on) for off, on in self.spells(node, "off", ["on"])
-                  if any(cut["t"] < off < self.mended(cut) for cut in cuts)]
+        in_step = [e["t"] for e, status in self.statuses if e["node"] == node and status["caught_up"]]
+        spans = [(cut["t"], min((t for t in in_step if t > self.mended(cut)), default=INF)) for cut in cuts]
+        spells = [(off, on) for off, on in self.spells(node, "off", ["on"]) if any(a < off < b for a, b in spans)]
         return sum(on - off + max(2 * self.slow, (off - installed) / 8) for off, on in spells)
 
     def check_ages(self):
@@ -407,6 +409,8 @@ class Judge:
             if entry["age_max_s"] is not None:
                 self.expect(entry["age_max_s"] >= least, "upper_bound_too_small", event, words)
             disk = event["node"], event["disk"]
+            is_after = entry["vs_installation"] == "after"
+            self.expect(entry["before_installation"] != is_after, "before_unless_after", event, words)
             if self.seen[entry["index"]] < wiped.get(disk, -INF):
                 rule = "old_entry_passes_for_new" + "_without_radio" * any(
                     a < event["t"] and event["t0"] < b for a, b in no_radio[event["node"]]
@@ -415,8 +419,9 @@ class Judge:
             elif taken - waited < wiped.get(disk, -INF) and aimed:
                 self.expect(entry["before_installation"], "waiting_command_passes_for_new", event, words)
             elif caught_up[disk] < began and (lived := self.at_least(caught_up[disk], began) - waited) >= 0:
+                self.expect(entry["vs_installation"] != "before", "new_entry_passes_for_old", event, words)
                 may_be = entry["before_installation"] and lived < self.uncounted(disk[0], caught_up[disk], stamped)
-                self.expect(not entry["before_installation"] or may_be, "new_entry_passes_for_old", event, words)
+                self.expect(is_after or may_be, "installation_unknown_without_cause", event, words)
             if entry.get("time") and not entry["time_estimated"] and "wall" in self.field:
                 told = (
                     datetime.fromisoformat(entry["time"].replace("Z", "+00:00")).timestamp() - self.field["wall"]

@@ -26,6 +26,7 @@ struct Freshness {
     Expiry expiry = Expiry::unknown;
     bool catch_up = true;             // not live: later entries may supersede it already
     bool before_installation = true;  // an earlier data folder of this unit may have delivered it
+    bool is_surely_before_installation = false;
 };
 
 }  // namespace emberline

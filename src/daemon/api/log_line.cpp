@@ -77,7 +77,8 @@ Freshness freshness_in(const nlohmann::json& document) {
             .expiry = from_name<Expiry>(document.value("expiry", ""), expiry_names)
                           .value_or(document.value("expired", false) ? Expiry::unknown : Expiry::live),
             .catch_up = document.at("catch_up"),
-            .before_installation = document.value("before_installation", false)};
+            .before_installation = document.value("before_installation", false),
+            .is_surely_before_installation = document.value("vs_installation", "") == "before"};
 }
 
 }  // namespace

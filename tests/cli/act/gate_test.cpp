@@ -1,5 +1,6 @@
 #include "cli/act/unit_rig.h"
 #include "cli/frame/command.h"
+#include "support/open_bug.h"
 
 namespace emberline::act {
 namespace {
@@ -124,6 +125,19 @@ TEST(Gate, NorAtAGateThatKnowsNoAges) {
     EXPECT_FALSE(closes({{"lead", 30}}, {{"stamp", 1}, {"waited_s", 20}}));
     EXPECT_FALSE(closes({{"lead", 90}}, {{"stamp", 1}, {"waited_s", 80}}));
     EXPECT_FALSE(closes({{"waited_s", 255}}, {{"stamp", 1}, {"waited_s", 255}, {"long_wait_s", 300}}));
+}
+
+// The open was given 80 s before its stamp, and so before the close. But mesh time stepped 1,000 s in
+// between.
+TEST(Gate, OpenBugNorAcrossAStepAtAGateThatKnowsNoAges) {
+    UnitRig gate;
+    gate.add("close", no_age);
+    gate.add("open", both(no_age, {{"stamp", 1012}, {"waited_s", 80}}));
+    gate.step();
+    EXPECT_THAT(gate.moves, testing::Not(Contains("open")));
+    EXPECT_EQ(gate.reports.size(), 2U);
+    EXPECT_EQ(gate.moves.empty(), std::ranges::count(gate.reports, "1 done") == 0);
+    expect_open_bug([&] { EXPECT_EQ(gate.moves, Words{"close"}); });
 }
 
 TEST(Gate, WhoseDoubtOfThatGrowsWithTheSlowDown) {

@@ -40,6 +40,8 @@ Freshness Judge::freshness(Instant now, const Entry& entry) const {
     const LogIndex first_live = std::min(from_.log.first_live(), from_.log.tip().index);
     freshness.catch_up = freshness.catch_up || entry.index < first_live;
     freshness.before_installation = from_.installation.is_after(entry);
+    freshness.is_surely_before_installation =
+        freshness.before_installation && from_.installation.is_surely_younger_than(now, freshness.age_min);
     return freshness;
 }
 

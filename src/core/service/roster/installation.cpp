@@ -22,6 +22,7 @@ Installation::Installation(const Records& records, WriteQueue& writes, Pace pace
         out.number(0);  // a folder of format 1 is as old as its mesh
         age_ = FolderAge::read(std::move(out).take(), commit_point, pace);
     }
+    is_first_boot_ = !age_;
     writes_.put(installed_key, age_ ? age_->record() : Bytes{});
 }
 
@@ -29,7 +30,14 @@ std::optional<Stamp> Installation::stamp() const {
     return age_ ? std::optional{age_->installed()} : std::nullopt;
 }
 
+bool Installation::is_surely_younger_than(Instant now, Duration age) const {
+    return began_ && surely_passed(pace_.on_clock(age) / stamp_tick) > (now - *began_) / stamp_tick;
+}
+
 void Installation::look(Instant now, Stamp mesh_time, const Timekeeper& time, bool is_current) {
+    if (is_first_boot_) {
+        began_ = now - time.uptime(now);
+    }
     if (is_current && std::exchange(is_rejoining_, false)) {
         writes_.erase(rejoining_key);
     }

@@ -23,6 +23,10 @@ public:
         return !age_ || age_->may_follow_submission(entry, pace_);
     }
 
+    // Whether what is at least that old is sure to be from before. Only the boot that began the folder can
+    // tell, since no other knows for how long the node was off.
+    [[nodiscard]] bool is_surely_younger_than(Instant now, Duration age) const;
+
     // Until then its log may have come from a unit that an order to go on has left behind.
     [[nodiscard]] bool has_seen_order() const { return age_ && !is_rejoining_; }
 
@@ -31,6 +35,8 @@ private:
     Pace pace_;
     std::optional<FolderAge> age_;
     bool is_rejoining_;
+    bool is_first_boot_ = false;
+    std::optional<Instant> began_;
 };
 
 }  // namespace emberline
