@@ -1,7 +1,7 @@
 # What the cures cost
 
 [Retries](log-judges-retries.md), [the roster](roster-in-the-log.md), [receipts](installation-nonces.md), [clocks](named-clocks.md) and [strays](strays.md) were each measured on a few seeds.
-Together they make an incident 5% dearer and its delivery a tenth slower, and its confirmation 8% quicker. **Of 42 incidents, 19 now cost over 0.6, where 10 did.**
+Together they make an incident 5% dearer and its delivery a tenth slower, and its confirmation 8% quicker. **Of 42 incidents, 19 now cost over 0.6, where 10 did.** Most of that was [one side effect](#the-cause-fields-stopped-settling), which is gone.
 
 ## Method
 
@@ -52,7 +52,7 @@ These lost a quarter in delivery, or 14% in cost:
 | 8352, 07 | planned600, disc, about200, consoles | 7.3 → 6.9 | 0.592 → 0.677 | 11.9 → 12.8 |
 
 The first now also misses the catch-up of 5 s (2.8 → 10.8), and its order resumes in 14.1 s, not 5.6. Its notices grew from 5,520 frames to 24,275, and its hellos from 5,806 to 10,775.
-Of its data frames 47% collide, not 29%. The cause is not traced, and the longer retry tag alone is not it: with commands 3 bytes shorter it still costs 0.713, with 45% colliding, and 2.0.0 costs 0.504 with 3 bytes more.
+Of its data frames 47% collide, not 29%. The longer retry tag alone is not the cause: with commands 3 bytes shorter it still costs 0.713, with 45% colliding, and 2.0.0 costs 0.504 with 3 bytes more.
 
 ## Three suspected rows
 
@@ -80,4 +80,37 @@ The guess was the retry tag, which grew by up to 3 bytes and leaves [less room](
 
 The guess failed. Three bytes more slow 2.0.0 by 0.34 s at most, and the new build keeps its loss without them.
 Half or more of each seed's added cost is in unicasts: 0.091 → 0.103, 0.096 → 0.119 and 0.096 → 0.135. Their frames are also 5 to 7 bytes longer.
-The commit that brought the unicasts was not found: `1f9c9200` to `1c1f81aa` is still to be bisected.
+
+## The cause: fields stopped settling
+
+Counting unicasts by kind cleared the receipts: on seed 931 their hops were 11,492 in 2.0.0 and 11,518 after. The hub's calls had grown from 366 to 2,336, and clocks from 7,866 to 9,756.
+The first incident stayed bad with no targets at all (cost 0.57 and 0.56, against 0.45 and 0.43), and on three more seeds of the simulator. So it was neither receipts nor luck. The next guess was that the clock's name crowded links out of hellos.
+The hellos' timeline in `airtime.csv` showed the truth instead: **they stopped 25 s after boot, where 2.0.0 settled for 90 s.**
+
+A new node hurries its settling once commands flow, which it took to be after 12 fragments, "more than founding takes". With named clocks each of 12 consoles announces its clock in a fragment, as soon as it is admitted.
+So every field kept the slots and routes that it had after 25 s. Data collided 13% of the time in the first 10 s of `targeted-3`, not 9%, and 51% on the dense strip, not 32%. There the collisions slowed voters, who were called for, and those floods were the notices.
+
+A node now also wants eight entries in the log. These are the seeds that showed the fault, so they explain it and are no fresh test. Cells read 2.0.0, before the cure, after it.
+
+| run | cost | calm p99, s |
+| --- | --- | --- |
+| `targeted-3`, 931 | 0.511, 0.526, 0.509 | 4.9, 6.3, 4.8 |
+| 932 | 0.504, 0.550, 0.516 | |
+| 933 | 0.529, 0.587, 0.548 | |
+| `incident-04` of 8351, simulator's seed 1 | 0.543, 0.848, 0.557 | 7.1, 34.1, 7.5 |
+| seed 2 | 0.497, 0.806, 0.565 | 8.4, 24.2, 7.2 |
+| its own seed | 0.517, 0.814, 0.635 | 7.5, 21.7, 48.6 |
+| `incident-09` of 8353 | 0.532, 0.571, 0.543 | 7.8, 12.8, 7.8 |
+| `incident-07` of 8352 | 0.592, 0.677, 0.690 | 7.3, 6.9, 7.9 |
+| `idle`, 8351 | 3.72, 4.20, 3.52 | 4.0, 4.4, 2.5 |
+| 8352 | 5.22, 6.00, 6.12 | 2.6, 2.7, 2.4 |
+| 8353 | 3.50, 4.01, 3.42 | 2.8, 3.5, 3.7 |
+
+The run of 48.6 s is not traced, nor is `incident-07`, in which consoles die. What remains on the dense strip is twice the hellos and longer receipts.
+
+**`idle` was half a lottery.** Voters now and then call for volunteers in place of a live voter whose `held` trails, and each call and answer is a flood. That took 627 to 11,884 frames in 2.0.0 and 1,981 to 8,706 after, over four seeds. On seed 931 it made 2.0.0 the dearer, by 4.50 to 4.21.
+
+## A mass enrolment
+
+A grid of 260, of which 160 enrol as it starts, with two commands a second from 60 s on; one seed. Notices take 171,000 frames, which is four a node for each enrolment. It is flooded once to reach a console. Then every node finds it in the log, takes the placed copy for its own news, and floods that again.
+The floods crowd out the hellos, and the enrolments' entries hurry the settling, so data stays half as dear again for good: 6,300 frames in 20 s, against 4,200.
