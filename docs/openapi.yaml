@@ -564,5 +564,16 @@ components:
             frames_rejected: {type: integer, format: int64}
             frames_foreign: {type: integer, format: int64}
             frames_other_format: {type: integer, format: int64}
+        links:
+          type: array
+          description: Its IP links that are open, and the peers that it dials in vain.
+          items:
+            type: object
+            properties:
+              address: {type: string}
+              dials: {type: boolean, description: "False if the peer dialled."}
+              peer: {type: integer, nullable: true}
+              round_trip_s: {type: number, nullable: true}
+              fault: {type: string, nullable: true, description: "Why it is down."}
         wire_format: {type: integer}
         disk_format: {type: integer}

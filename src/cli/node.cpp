@@ -14,9 +14,10 @@ namespace {
 
 void add_radio_options(Command& command, DaemonOptions& options) {
     ModemOptions& modem = options.modem;
-    const Option radio =
-        command.option("--radio", modem.address, "kiss:DEVICE, kiss:HOST:PORT or udp:GROUP:PORT")
-            .value_name("RADIO");
+    const Option radio = command
+                             .option("--radio", modem.address,
+                                     "kiss:DEVICE, kiss:HOST:PORT, udp:GROUP:PORT, or none with IP links")
+                             .value_name("RADIO");
     command.option("--interface", modem.interface, "UDP: the network interface; else the routes choose")
         .value_name("NAME")
         .needs(radio);
@@ -38,15 +39,30 @@ void add_radio_options(Command& command, DaemonOptions& options) {
         .needs(key);
 }
 
+void add_link_options(Command& command, LinkOptions& options) {
+    command.option("--peer", options.peers, "Keep an IP link to a node that listens there; may be repeated")
+        .value_name("HOST:PORT");
+    command
+        .option("--peer-listen", options.listen,
+                "Take IP links from other nodes here; port 0 takes any free one")
+        .value_name("HOST:PORT");
+}
+
 // An output that is full, or that nobody reads, must not keep a node off the air.
-void greet(Output& output, const NodeConfig& config, const std::string& url) {
+void greet(Output& output, const NodeConfig& config, const std::string& url,
+           const std::optional<std::string>& peer_address) {
     if (!takes_a_line_now(STDOUT_FILENO)) {
         return;
     }
+    nlohmann::json result{{"node", config.id}, {"mesh", hex_name(config.mesh)}, {"url", url}};
+    std::string words = fmt::format("Node {} of mesh {} answers at {}", static_cast<unsigned>(config.id),
+                                    hex_name(config.mesh), url);
+    if (peer_address) {
+        result["peer_address"] = *peer_address;
+        words += ", and takes IP links at " + *peer_address;
+    }
     try {
-        output.result({{"node", config.id}, {"mesh", hex_name(config.mesh)}, {"url", url}},
-                      fmt::format("Node {} of mesh {} answers at {}", static_cast<unsigned>(config.id),
-                                  hex_name(config.mesh), url));
+        output.result(result, words);
     } catch (const std::system_error& error) {
         spdlog::warn("{}", error.what());
     }
@@ -59,11 +75,13 @@ void add_node_command(Command program) {
         {"node", "Run one node: its radio, its log and its HTTP API.",
          "emberline node --bundle bundles/7 --data data/7 --radio udp:239.255.76.1:7400 --interface wlan0\n"
          "emberline node --bundle bundles/7 --data data/7 --radio kiss:/dev/ttyACM0 --bit-rate 9600\n"
+         "emberline node --bundle bundles/7 --data data/7 --radio none --peer base.example.org:7700\n"
          "emberline node --bundle bundles/7 --data data/7 --medium 127.0.0.1:7500 --medium-key medium.key"});
     auto& options = command.state<DaemonOptions>();
     command.option("--bundle", options.bundle, "This node's folder from `emberline provision`").required();
     command.option("--data", options.data, "Where it keeps its log; made if missing").required();
     add_radio_options(command, options);
+    add_link_options(command, options.links);
     command
         .option("--listen", options.listen,
                 "The API's address; port 0 takes any free one. Other machines must use TLS")
@@ -74,10 +92,14 @@ void add_node_command(Command program) {
         .value_name("NAME");
     command.on_run([&options](Output& output) {
         if (options.modem.address.empty() && options.medium.host_and_port.empty()) {
-            throw InputError("a node needs --radio or --medium (see `emberline node --help`)");
+            throw InputError(options.links.has_any()
+                                 ? "a node needs --radio; say --radio none if it has only IP links"
+                                 : "a node needs --radio or --medium (see `emberline node --help`)");
         }
-        run_daemon(options,
-                   [&](const NodeConfig& config, const std::string& url) { greet(output, config, url); });
+        if (options.modem.address == no_radio && !options.links.has_any()) {
+            throw InputError("a node with --radio none needs --peer or --peer-listen");
+        }
+        run_daemon(options, std::bind_front(greet, std::ref(output)));
         return ExitCode::ok;
     });
 }

@@ -63,6 +63,18 @@ std::string radio_words(const nlohmann::json& radio) {
     return words;
 }
 
+std::string link_words(const nlohmann::json& link) {
+    const std::string place =
+        fmt::format("{} {}", link.at("dials") == true ? "to" : "from", link.value("address", ""));
+    if (!link.at("fault").is_null()) {
+        return fmt::format("{}: down; {}", place, link.value("fault", ""));
+    }
+    const nlohmann::json& trip = link.at("round_trip_s");
+    return fmt::format(
+        "{}: node {}{}", place, link.at("peer").dump(),
+        trip.is_null() ? "" : fmt::format(", round trip {:.0f} ms", 1000 * trip.get<double>()));
+}
+
 std::string status_words(const nlohmann::json& status) {
     std::string words = fmt::format("Node {}, a {} in mesh {}\n{}\n", status.at("node").dump(),
                                     printable(status.value("role", "")), printable(status.value("mesh", "")),
@@ -88,6 +100,9 @@ std::string status_words(const nlohmann::json& status) {
                                counted(orders->at("count"), "order")));
     }
     add("radio", status.at("cut_off") == true ? "cut off" : radio_words(status.at("radio")));
+    for (const auto& link : status.value("links", nlohmann::json::array())) {
+        add("IP link", link_words(link));
+    }
     if (status.at("role") == "console") {
         add("commands",
             fmt::format("{} queued, {} pending", status.at("queued").dump(), status.at("pending").dump()));

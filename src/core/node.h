@@ -4,6 +4,8 @@
 #include <memory>
 #include <string>
 
+#include "core/ip/greeting.h"
+#include "core/ip/stream.h"
 #include "core/port/disk.h"
 #include "core/service/census/unit_status.h"
 #include "core/service/console/command.h"
@@ -21,7 +23,10 @@ struct Effects {
     std::vector<CommandUpdate> updates;
     // Entries that just joined the saved, gapless prefix. Read them with Node::read().
     std::optional<IndexRange> delivered;
+    ip::StreamEffects streams;
 };
+
+enum class IpLinks : std::uint8_t { off, on };
 
 struct TakenReport {
     Outcome standing{};  // the first report on an entry stands
@@ -43,7 +48,7 @@ public:
     // `seed` must differ in every boot: the boot's id and its nonces come from it.
     // Throws InputError if the records are of another disk format, mesh or node.
     Node(NodeConfig config, Recovered recovered, const LogReader& log, Seed seed, Instant now,
-         const TransportFactory& transport = make_transport);
+         const TransportFactory& transport = make_transport, IpLinks links = IpLinks::off);
     ~Node();
     Node(const Node&) = delete;
     Node& operator=(const Node&) = delete;
@@ -87,6 +92,13 @@ public:
     // Releases the frames, acceptances and deliveries that waited for this write.
     void on_durable(Instant now, WriteId write);
     void on_write_failed(Instant now, WriteId write, std::string cause);
+
+    // Only with IP links on. They are as ip::Gateway's.
+    [[nodiscard]] ip::Greeting second_greeting(NodeId peer) const;
+    void on_second_greeting(Instant now, const ip::Greeting& theirs);
+    void on_stream_opened(Instant now, ip::StreamId stream, const ip::Session& session);
+    void on_stream_closed(Instant now, ip::StreamId stream);
+    void on_packet(Instant now, ip::StreamId stream, ByteView packet);
 
     // Call these after every event, and after read() has found nothing.
     [[nodiscard]] Effects take_effects();

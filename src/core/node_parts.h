@@ -2,6 +2,7 @@
 #pragma once
 
 #include "core/health/health.h"
+#include "core/ip/gateway.h"
 #include "core/node.h"
 #include "core/replica/order/order.h"
 #include "core/service/admin/revocation.h"
@@ -20,7 +21,7 @@ namespace emberline {
 class Node::Parts final : public NoticeFeed {
 public:
     Parts(NodeConfig config, Recovered recovered, const LogReader& reader, Random random, Instant now,
-          const TransportFactory& transport);
+          const TransportFactory& transport, IpLinks links);
 
     [[nodiscard]] const GossipStore& gossip_store() const override { return gossip_store_; }
     void hear_notice(Instant now, const Notice& notice) override;
@@ -37,7 +38,8 @@ private:
         if (now >= next_look_) {
             look_at_health(now);
         }
-        if (order_.step(now) || log_.needs_step() || revocation_.has_news()) {
+        const bool has_carried = gateway_ && gateway_->step(now);
+        if (order_.step(now) || has_carried || log_.needs_step() || revocation_.has_news()) {
             spread_changes(now);
         }
     }
@@ -90,6 +92,7 @@ private:
     Order order_;
     Timekeeper time_;
     Health health_;
+    std::unique_ptr<ip::Gateway> gateway_;  // null without IP links
     std::unique_ptr<Transport> transport_;
     Instant latest_;  // the last event's time
     Instant next_look_;

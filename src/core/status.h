@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "core/ip/stream.h"
 #include "core/port/directory.h"
 #include "core/service/admin/revocation_status.h"
 #include "core/service/console/command.h"
@@ -44,6 +45,7 @@ struct NodeStatus {
     bool source = false;
     bool halted = false;
     TransportStatus transport;
+    std::vector<ip::LinkStatus> links;
     RevocationStatus revocation;
 
     std::string summary;               // a few sentences

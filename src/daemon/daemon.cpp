@@ -15,6 +15,7 @@
 #include "daemon/host/status_log.h"
 #include "daemon/host/watchdog.h"
 #include "daemon/http/server.h"
+#include "daemon/links/link_keeper.h"
 #include "modem/modem_port.h"
 
 namespace emberline {
@@ -73,6 +74,7 @@ void run_daemon(const DaemonOptions& options, const ListeningHandler& on_listeni
     require_authority(config.credentials);
     const HostPort place = parse_url(options.listen);
     HttpServer server{loop, place};
+    LinkKeeper links{loop, options.links};
     const std::unique_ptr<RadioPort> radio = open_radio(loop, config, options);
     install(folder);
     if (!folder.store.damage().empty()) {
@@ -82,7 +84,7 @@ void run_daemon(const DaemonOptions& options, const ListeningHandler& on_listeni
     const ApiAuthority api_authority{config};
     keep_certificate(api_authority, options.bundle);
 
-    NodeHost host{loop, folder, *radio, Seed{fresh_number()}};
+    NodeHost host{loop, folder, *radio, Seed{fresh_number()}, options.links.has_any() ? &links : nullptr};
     std::vector<std::string> host_names = options.host_names;
     host_names.push_back(place.host);
     LogbookKeeper logbook{loop, host, options.data};
@@ -90,11 +92,12 @@ void run_daemon(const DaemonOptions& options, const ListeningHandler& on_listeni
     Scrubber scrubber{loop, host};
     StatusLog status_log{loop, host};
     host.start(api);
+    links.start(host);
     server.serve(
         api_authority, host_names, command_bytes_max,
         [&](const HttpRequest& request, const ExchangePointer& exchange) { api.handle(request, exchange); });
     const AddressKeeper address{options.data, config.id, {server.url(), folder.bundle.api_token}};
-    on_listening(config, server.url());
+    on_listening(config, server.url(), links.listening_address());
     Watchdog watchdog{loop, host};
 
     loop.run();

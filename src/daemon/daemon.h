@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "airlink/medium_port.h"
+#include "daemon/links/link_options.h"
 #include "modem/open_modem.h"
 
 namespace emberline {
@@ -13,11 +14,14 @@ struct DaemonOptions {
     std::filesystem::path data;
     ModemOptions modem;
     MediumAddress medium;  // if the modem has no address
+    LinkOptions links;
     std::string listen = "127.0.0.1:7600";
     std::vector<std::string> host_names;  // names by which clients may reach it, besides its addresses
 };
 
-using ListeningHandler = std::function<void(const NodeConfig& config, const std::string& url)>;
+// `peer_address` is where it listens for IP links, if it does.
+using ListeningHandler = std::function<void(const NodeConfig& config, const std::string& url,
+                                            const std::optional<std::string>& peer_address)>;
 
 // Returns after SIGTERM or SIGINT. Throws InputError if it cannot start.
 void run_daemon(const DaemonOptions& options, const ListeningHandler& on_listening);

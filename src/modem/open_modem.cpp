@@ -8,8 +8,24 @@
 #include "table/text.h"
 
 namespace emberline {
+namespace {
+
+// At a node that has only IP links. Nobody hears its frames, so none is ever late.
+class NoModem final : public Modem {
+public:
+    void start(FrameHandler /*on_frame*/) override {}
+    [[nodiscard]] std::string fault() const override { return {}; }
+    [[nodiscard]] ModemLimits limits() const override { return {.patience = std::chrono::seconds{1}}; }
+    [[nodiscard]] WallTime handover(WallTime start, ByteView /*frame*/) const override { return start; }
+    bool send(WallTime /*start*/, ByteView /*frame*/) override { return true; }
+};
+
+}  // namespace
 
 std::unique_ptr<Modem> open_modem(boost::asio::io_context& loop, const ModemOptions& options, int slowdown) {
+    if (options.address == no_radio) {
+        return std::make_unique<NoModem>();
+    }
     const std::size_t colon = options.address.find(':');
     const std::string kind = colon == std::string::npos ? "" : options.address.substr(0, colon);
     const std::string place = options.address.substr(colon + 1);

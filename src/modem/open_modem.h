@@ -11,9 +11,11 @@ class io_context;
 
 namespace emberline {
 
+inline constexpr std::string_view no_radio = "none";
+
 // As `emberline node` takes them.
 struct ModemOptions {
-    std::string address;    // kiss:DEVICE, kiss:HOST:PORT or udp:GROUP:PORT
+    std::string address;    // kiss:DEVICE, kiss:HOST:PORT, udp:GROUP:PORT or no_radio
     std::string interface;  // for UDP; the rest are for KISS
     std::optional<unsigned> bit_rate;
     std::optional<unsigned> key_up_ms;

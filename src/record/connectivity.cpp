@@ -47,12 +47,24 @@ Sides sides_at(const Scenario& scenario, std::span<const TrueTime> first_boots, 
 }
 
 // A piece is a set in which every node has a path to every other, so one-way links are judged rightly.
-std::vector<std::size_t> pieces_at(std::span<const LinkSpell> links, const Sides& sides, TrueTime time) {
+std::vector<std::size_t> pieces_at(const Scenario& scenario, std::span<const LinkSpell> links,
+                                   const Sides& sides, TrueTime time) {
     std::vector<std::pair<std::size_t, std::size_t>> edges;
     for (const LinkSpell& link : links) {
         const std::size_t side = sides[link.sender];
         if (link.spell.contains(time) && side != no_side && side == sides[link.receiver]) {
             edges.emplace_back(link.sender, link.receiver);
+        }
+    }
+    for (const IpLink& link : scenario.ip_links) {
+        const std::size_t dialler = scenario.index_of(link.dialler);
+        const std::size_t listener = scenario.index_of(link.listener);
+        const auto is_now = [&](const auto& outage) {
+            return Spell{outage.first, outage.second}.contains(time);
+        };
+        if (sides[dialler] != no_side && sides[listener] != no_side &&
+            std::ranges::none_of(link.outages, is_now)) {
+            edges.insert(edges.end(), {{dialler, listener}, {listener, dialler}});
         }
     }
     const boost::compressed_sparse_row_graph<> graph{boost::edges_are_unsorted_multi_pass, edges.begin(),
@@ -89,6 +101,12 @@ std::set<TrueTime> times_of_change(const Scenario& scenario, std::span<const Lin
         add(fault.at);
         add(fault.until);
     }
+    for (const IpLink& link : scenario.ip_links) {
+        for (const auto& [start, end] : link.outages) {
+            add(start);
+            add(end);
+        }
+    }
     return times;
 }
 
@@ -107,7 +125,7 @@ Connectivity::Connectivity(const Scenario& scenario) : spells_(scenario.nodes.si
     }
     for (const TrueTime time : times_of_change(scenario, links, first_boots)) {
         const Sides sides = sides_at(scenario, first_boots, time);
-        const std::vector<std::size_t> pieces = pieces_at(links, sides, time);
+        const std::vector<std::size_t> pieces = pieces_at(scenario, links, sides, time);
         const std::size_t largest = largest_piece(pieces, sides);
         for (std::size_t node = 0; node < node_count(); ++node) {
             note(node, time, sides[node] != no_side && pieces[node] == largest);

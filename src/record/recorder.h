@@ -65,6 +65,7 @@ public:
     void confirmed(std::size_t command, TrueTime at);
     void delivered(const Delivery& delivery);
     void transmitted(const FrameRecord& frame);
+    void sent_by_link(std::size_t bytes);
 
     // Ends the run: writes the record and report.json, and judges.
     RunReport finish();

@@ -119,6 +119,8 @@ struct RunReport {
     std::optional<double> cost;  // nothing if no command got everywhere
     std::optional<double> air_cost;
     double frames_per_node_second = 0;  // from time 0 to the run's end
+    // Over all IP links, both ways, in the same time. No file of the record keeps them.
+    std::optional<std::uint64_t> link_bytes;
     double stall = 0;
     double stall_from = 0;
     std::vector<Heal> heals;

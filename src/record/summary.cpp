@@ -28,6 +28,11 @@ std::string summary_text(const RunReport& report) {
     for (const auto& [name, value] : figure_lines(report)) {
         text += fmt::format("{:<{}}{}\n", name, label_width, value);
     }
+    if (report.link_bytes) {
+        text +=
+            fmt::format("{:<{}}{} bytes, {:.1f} kbit/s in all\n", "IP links", label_width, *report.link_bytes,
+                        8e-3 * static_cast<double>(*report.link_bytes) / report.duration);
+    }
     text += "\n";
     for (std::size_t promise = 0; promise < report.promises.size(); ++promise) {
         const PromiseVerdict& verdict = report.promises[promise];

@@ -107,6 +107,21 @@ toml::table fault_table(const Fault& fault) {
     return table;
 }
 
+toml::table link_table(const IpLink& link) {
+    toml::array outages;
+    for (const auto& [start, end] : link.outages) {
+        outages.push_back(to_seconds(start));
+        outages.push_back(to_seconds(end));
+    }
+    return toml::table{
+        {"listener", underlying(link.listener)},
+        {"nodes", id_array({link.dialler})},
+        {"delay_ms", toml::array{to_milliseconds(link.delays[0]), to_milliseconds(link.delays[1])}},
+        {"jitter_ms", to_milliseconds(link.jitter)},
+        {"kbit_s", link.kbit_s},
+        {"outages_s", outages}};
+}
+
 }  // namespace
 
 void save_scenario(const Scenario& scenario, const fs::path& folder) {
@@ -143,6 +158,9 @@ void save_scenario(const Scenario& scenario, const fs::path& folder) {
                                     {"console", underlying(rezoning.console)},
                                     {"nodes", id_array(rezoning.nodes)},
                                     {"zones", zone_list(rezoning.zones)}});
+    }
+    for (const IpLink& link : scenario.ip_links) {
+        document.emplace<toml::array>("ip_link").first->second.as_array()->push_back(link_table(link));
     }
     std::ostringstream text;
     text << document << '\n';

@@ -129,6 +129,17 @@ struct Fault {
     }
 };
 
+// A stream beside the radio. No fault of the radio touches it.
+struct IpLink {
+    NodeId dialler{};
+    NodeId listener{};
+    std::array<Duration, 2> delays{};                    // one way, from the dialler and to it
+    Duration jitter{};                                   // at most, on top
+    double kbit_s = 0;                                   // each way
+    std::vector<std::pair<TrueTime, TrueTime>> outages;  // in time order, and apart
+    bool operator==(const IpLink&) const = default;
+};
+
 struct Scenario {
     std::string name;  // for reports
     std::uint64_t seed = 1;
@@ -139,6 +150,7 @@ struct Scenario {
     std::vector<OfferedCommand> commands;  // in time order
     std::vector<Fault> faults;             // in order of their start
     std::vector<Rezoning> rezonings;       // in time order
+    std::vector<IpLink> ip_links;
 
     std::vector<Bytes> texts;    // if any: the commands' payloads, in their order
     std::vector<Bytes> samples;  // if any: what the mesh's dictionary is made from

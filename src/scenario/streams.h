@@ -16,7 +16,8 @@ enum class Stream : std::uint8_t {
     fading = 6,
     node = 7,
     disk = 8,
-    authority = 9
+    authority = 9,
+    ip_link = 10
 };
 
 // Each step mixes fully, so neighbouring seeds and items give unrelated streams.

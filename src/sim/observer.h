@@ -18,6 +18,8 @@ public:
     virtual void on_confirmed(std::size_t /*label*/, TrueTime /*at*/) {}
     virtual void on_delivered(Station /*station*/, const Delivery& /*delivery*/, const Entry& /*entry*/) {}
     virtual void on_transmitted(const AirRecord& /*record*/) {}
+    // Over an IP link, with those of TLS, TCP and IP.
+    virtual void on_link_bytes(TrueTime /*at*/, std::size_t /*bytes*/) {}
 };
 
 }  // namespace emberline

@@ -17,7 +17,7 @@ bool have_one_field(const Scenario& one, const Scenario& other) {
                node.label == twin.label && node.moves.empty() == twin.moves.empty();
     };
     return one.seed == other.seed && one.warmup == other.warmup && one.radio == other.radio &&
-           std::ranges::equal(one.nodes, other.nodes, stand_alike);
+           one.ip_links == other.ip_links && std::ranges::equal(one.nodes, other.nodes, stand_alike);
 }
 
 // Until then, nothing happens but the nodes' first boots.

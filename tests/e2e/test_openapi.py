@@ -9,7 +9,7 @@ import jsonschema
 import pytest
 import yaml
 from concurrent_tries import send_at_once
-from live_mesh import PATIENCE_S, LiveMesh, eventually
+from live_mesh import PATIENCE_S, LiveMesh, eventually, private_address
 
 OPENAPI_SCHEMA = Path("/usr/share/openapi-specification/schemas/v3.0/schema.json")
 
@@ -108,11 +108,14 @@ def test_every_answer_fits_it_and_every_field_of_it_is_answered(named_mesh, oper
                      samples="open\nclose")
     with contextlib.closing(small):
         small.start_medium()
+        small.nodes[0].radio = ["--medium", small.medium_address, "--medium-key", "medium.key",
+                                "--peer", "{}:{}".format(*private_address())]
         small.start_with_queued([{"targets": "1,2", "retry_key": "a"}, {"targets": "zone:north", "urgent": "true"}])
         call(small.nodes[0], "GET", "/v1/log", follow="true", limit=2)
         compressed = small.nodes[0].send(b"close " * 9)["index"]
         call(small.nodes[0], "GET", "/v1/log", follow="true", limit=compressed)
         call(small.nodes[0], "GET", "/v1/dictionary")
+        assert call(small.nodes[0], "GET", "/v1/status").json["links"]
     console, (gate, siren) = named_mesh.consoles[0], named_mesh.relays[:2]
     command = call(console, "POST", "/v1/commands", b"close", targets="zone:north", wait="delivered",
                    retry_key="a").json

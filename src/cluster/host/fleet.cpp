@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "airlink/link/medium_key.h"
+#include "core/base/require.h"
 #include "core/service/proof/crypto.h"
 #include "scenario/provisioning.h"
 #include "scenario/rezoning.h"
@@ -48,6 +49,9 @@ Fleet::Fleet(boost::asio::io_context& loop, const Scenario& scenario, const Flee
       shares_(options.shares),
       on_row_(std::move(on_row)),
       on_step_(std::move(on_step)) {
+    if (!scenario.ip_links.empty()) {
+        throw InputError("a cluster cannot play a scenario's IP links; `emberline sim` can");
+    }
     raise_descriptor_limit();
     const MeshKey medium_key = airlink::read_medium_key(options.medium.key_file);
     const std::vector<NodeConfig> configs = provision(scenario, medium_key);

@@ -43,6 +43,9 @@ public:
 
     [[nodiscard]] Bytes rider(Instant now, Stamp mesh_time) override;
     void hear_rider(Instant now, Stamp mesh_time, NodeId sender, BootId boot, ByteView rider) override;
+    // One that came by IP link. It is late, so it says nothing of its sender's clock.
+    void hear_far_rider(Instant now, Stamp mesh_time, NodeId sender, BootId boot, ByteView rider);
+    void watch_riders(std::function<void(ByteView)> watcher) { watcher_ = std::move(watcher); }
     [[nodiscard]] std::optional<Instant> hello_due() const override;
     [[nodiscard]] bool wants_own_slot(Instant now) const override { return passenger_.wants_own_slot(now); }
 
@@ -70,6 +73,7 @@ private:
     Contact contact_;
     DuplicateIds twins_;
     VoterEvidence voters_;
+    std::function<void(ByteView)> watcher_;
 
     std::optional<Instant> twin_sought_at_;
     bool has_sought_twin_ = false;

@@ -24,6 +24,23 @@ constexpr Backoff hello_gap{.first = 500ms, .quick_tries = 6, .longest = 10s};
 
 using Echoes = boost::container::static_vector<ClockName, echoes_max>;
 
+struct Said {
+    ClockName name{};
+    std::optional<Rank> rank;
+    Echoes echoes;
+};
+
+Said read_said(BitReader& in, BootId sender) {
+    if (!in.flag()) {
+        return {OwnClock::private_name(sender, in.number())};
+    }
+    Said said{read_name(in)};
+    said.rank = Rank{in.number_up_to(clock_offset_max, coined_order), said.name};
+    said.echoes.resize(in.number_up_to(echoes_max));
+    std::ranges::generate(said.echoes, [&] { return read_name(in); });
+    return said;
+}
+
 bool outranks(const std::optional<Rank>& one, const std::optional<Rank>& other) {
     return one && (!other || *one < *other);
 }
@@ -93,16 +110,9 @@ void ClockHandshake::adopt(Instant now, Rank rank) {
 }
 
 void ClockHandshake::hear(Instant now, BootId sender, BitReader& in, std::size_t neighbours) {
-    Waiter theirs{.sender = sender, .heard = now};
-    Echoes echoes;
-    if (in.flag()) {
-        theirs.name = read_name(in);
-        theirs.rank = Rank{in.number_up_to(clock_offset_max, coined_order), theirs.name};
-        echoes.resize(in.number_up_to(echoes_max));
-        std::ranges::generate(echoes, [&] { return read_name(in); });
-    } else {
-        theirs.name = OwnClock::private_name(sender, in.number());
-    }
+    const Said said = read_said(in, sender);
+    const Waiter theirs{said.name, said.rank, sender, now};
+    const Echoes& echoes = said.echoes;
     if (!in.ok()) {
         return;
     }
@@ -130,6 +140,10 @@ void ClockHandshake::hear(Instant now, BootId sender, BitReader& in, std::size_t
     } else {
         due_.reset();
     }
+}
+
+void ClockHandshake::skip(BitReader& in) {
+    read_said(in, {});
 }
 
 void ClockHandshake::ask(Instant now, std::size_t neighbours) {

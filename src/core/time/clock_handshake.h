@@ -18,6 +18,8 @@ public:
     // The clock must have been observed just before each of these.
     void write(Instant now, BitWriter& out);
     void hear(Instant now, BootId sender, BitReader& in, std::size_t neighbours);
+    // Reads past what write() wrote. A hello that came by IP link is late, and so shows nothing.
+    static void skip(BitReader& in);
     // Says a hello soon, to which a neighbour with a better name will answer.
     void ask(Instant now, std::size_t neighbours);
 

@@ -31,7 +31,8 @@ public:
     void adopt(Rank rank);
 
     [[nodiscard]] ClockName name() const { return name_; }
-    [[nodiscard]] std::optional<Rank> rank() const;  // nothing while the name is private
+    [[nodiscard]] std::optional<Rank> rank() const;           // nothing while the name is private
+    [[nodiscard]] Stamp reading() const { return reading_; }  // the latest
     [[nodiscard]] std::uint64_t steps() const { return steps_; }
     [[nodiscard]] Instant steady_since() const { return steady_since_; }
     [[nodiscard]] std::optional<Stamp> lag_of(ClockName other) const;

@@ -18,13 +18,15 @@ constexpr Duration echo_patience = 10s;
 constexpr Stamp drift_divisor = 10'000;           // two crystals part by less
 constexpr Stamp any_lead_max = 12s / stamp_tick;  // of a stamp, on the slowest disk
 constexpr std::size_t sightings_max = 32;
+constexpr Stamp far_lag_max = 3s / stamp_tick;  // of an island that follows another's time
 
 }  // namespace
 
-Timekeeper::Timekeeper(Order& order, const NodeConfig& config, BootId boot, Instant now)
+Timekeeper::Timekeeper(Order& order, GossipStore& gossip, const NodeConfig& config, BootId boot, Instant now)
     : clock_(boot),
       order_(order),
       handshake_(clock_, Seed{static_cast<std::uint64_t>(boot) + 1}),
+      bridges_(gossip),
       pace_(config.radio),
       is_console_(config.role == Role::console),
       booted_(now),
@@ -44,7 +46,8 @@ void Timekeeper::look(Instant now, Stamp mesh_time, LogIndex tip, std::size_t ne
         clock_.settle(false);  // its patience counts from its admission, which shows that it is heard
         coined_at_ = now;
     }
-    name_clock(now, keeps_order_time, neighbours);
+    name_clock(now, keeps_order_time || has_peer_, neighbours);
+    bridges_.retire(mesh_time);
     const auto is_linked = [&](const ClockLedger::Clock& clock) { return lag_of(clock).has_value(); };
     if (!in_step_since_ && clock_.is_settled() &&
         (keeps_order_time || order_.membership().source_indexes.empty() ||
@@ -132,7 +135,7 @@ void Timekeeper::hear_hello(Instant now, Stamp mesh_time, BootId sender, BitRead
     handshake_.hear(now, sender, in, neighbours);
 }
 
-std::optional<Stamp> Timekeeper::lag_of(const ClockLedger::Clock& clock, OwnSteps steps) const {
+std::optional<Stamp> Timekeeper::linked_lag_of(const ClockLedger::Clock& clock, OwnSteps steps) const {
     const auto counts = [&](Stamp lag) { return lag == 0 || steps == OwnSteps::believed; };
     if (const std::optional<Stamp> measured = clock_.lag_of(clock.name); measured && counts(*measured)) {
         return measured;
@@ -150,6 +153,54 @@ std::optional<Stamp> Timekeeper::lag_of(const ClockLedger::Clock& clock, OwnStep
     return lag;
 }
 
+std::optional<Lag> Timekeeper::bridged_lag_of(ClockName name, OwnSteps steps) const {
+    if (bridges_.empty()) {
+        return std::nullopt;
+    }
+    ClockBridges::Lags known{{clock_.name(), {}}};
+    for (const ClockLink& link : clock_.former()) {
+        if (link.lag == 0 || steps == OwnSteps::believed) {
+            known.emplace(link.name, Lag{link.lag, link.lag});
+        }
+    }
+    const std::span<const ClockLedger::Clock> clocks = order_.clocks().clocks();
+    do {
+        for (const ClockLedger::Clock& kin : clocks) {
+            const auto lag = known.find(kin.name);
+            for (const ClockLedger::Clock& clock : clocks) {
+                if (const Stamp apart = kin.offset - clock.offset;
+                    lag != known.end() && clock.family == kin.family) {
+                    known.emplace(clock.name, lag->second + Lag{apart, apart});
+                }
+            }
+        }
+    } while (!known.contains(name) && bridges_.cross(clock_.reading(), known));
+    return known.contains(name) ? std::optional{known[name].widened(bridges_.slack(clock_.reading()))}
+                                : std::nullopt;
+}
+
+std::optional<Lag> Timekeeper::lag_of(const ClockLedger::Clock& clock, OwnSteps steps) const {
+    const std::optional<Stamp> lag = linked_lag_of(clock, steps);
+    return lag ? Lag{*lag, *lag}.widened(bridges_.slack(clock_.reading()))
+               : bridged_lag_of(clock.name, steps);
+}
+
+std::optional<Stamp> Timekeeper::lag_in_step(const ClockLedger::Clock& clock) const {
+    if (const std::optional<Stamp> lag = linked_lag_of(clock, OwnSteps::believed)) {
+        return std::abs(*lag) <= clock_step_min ? std::optional<Stamp>{0} : std::nullopt;
+    }
+    const std::optional<Lag> lag = bridged_lag_of(clock.name, OwnSteps::believed);
+    return lag && std::abs(lag->middle()) <= far_lag_max ? std::optional{lag->middle()} : std::nullopt;
+}
+
+Stamp Timekeeper::far_lead() const {
+    Stamp lead = 0;
+    for (const ClockLedger::Clock& clock : order_.clocks().clocks()) {
+        lead = std::max(lead, bridges_.empty() ? 0 : -lag_of(clock).value_or(Lag{}).least);
+    }
+    return lead;
+}
+
 // At most. The node's own clock measures the time since, whatever mesh time has done.
 Stamp Timekeeper::reading_at_boot(Instant now, Stamp mesh_time) const {
     const Stamp uptime = (now - booted_) / stamp_tick;
@@ -164,8 +215,10 @@ Duration Timekeeper::clock_age_at_boot(Instant now, Stamp mesh_time) const {
 }
 
 bool Timekeeper::is_after_boot(Instant now, Stamp mesh_time, ClockName clock, Stamp reading) const {
-    const std::optional<Stamp> lag = clock_.lag_of(clock);
-    return lag && reading > reading_at_boot(now, mesh_time) - *lag;
+    const std::optional<Stamp> own = clock_.lag_of(clock);
+    const std::optional<Lag> lag =
+        own ? Lag{*own, *own}.widened(bridges_.slack(mesh_time)) : bridged_lag_of(clock, OwnSteps::believed);
+    return lag && reading > reading_at_boot(now, mesh_time) - lag->least;
 }
 
 // Commands can be stamped, and accepted, ahead of their clock.
@@ -179,8 +232,8 @@ bool Timekeeper::has_order_passed_boot(Instant now, Stamp mesh_time) const {
     const ClockLedger& ledger = order_.clocks();
     return order_.has_reached_view() &&
            std::ranges::any_of(ledger.clocks(), [&](const ClockLedger::Clock& clock) {
-               const std::optional<Stamp> lag = ledger.is_in_use(clock) ? lag_of(clock) : std::nullopt;
-               return lag && commit_point() > boot_stamp(now, mesh_time, *lag);
+               const std::optional<Lag> lag = ledger.is_in_use(clock) ? lag_of(clock) : std::nullopt;
+               return lag && commit_point() > boot_stamp(now, mesh_time, lag->least);
            });
 }
 
@@ -189,8 +242,8 @@ Stamp Timekeeper::last_stamp_before_boot(Instant now, Stamp mesh_time) const {
     Stamp last = ledger.forgotten_through();
     for (const ClockLedger::Clock& clock : ledger.clocks()) {
         const Stamp end = ledger.is_in_use(clock) ? commit_point() : clock.last;
-        const std::optional<Stamp> lag = lag_of(clock);
-        const Stamp before = lag ? std::min(end, boot_stamp(now, mesh_time, *lag)) : end;
+        const std::optional<Lag> lag = lag_of(clock);
+        const Stamp before = lag ? std::min(end, boot_stamp(now, mesh_time, lag->least)) : end;
         last = std::max(last, before >= clock.first ? before : 0);
     }
     return last;
@@ -204,8 +257,8 @@ std::vector<Era> Timekeeper::eras(Instant now, Stamp mesh_time) const {
     for (const ClockLedger::Clock& clock : order_.clocks().clocks()) {
         const bool is_open = order_.clocks().is_in_use(clock) && order_.has_reached_view();
         eras.push_back({clock.name, clock.first, is_open ? commit_point() : clock.last, is_open});
-        if (const std::optional<Stamp> lag = lag_of(clock)) {
-            eras.back().at_boot = Era::Bounds{least - *lag, most - *lag};
+        if (const std::optional<Lag> lag = lag_of(clock)) {
+            eras.back().at_boot = Era::Bounds{least - lag->most, most - lag->least};
         }
     }
     return eras;
@@ -218,15 +271,18 @@ Freshness Timekeeper::freshness(Instant now, Stamp mesh_time, const Entry& entry
     const OwnSteps steps = entry.stamp <= witnessed_ ? OwnSteps::believed : OwnSteps::doubted;
     ClockReading reading;
     bool is_linked = !makers.empty();
+    std::optional<Stamp> in_step = 0;  // the lag, if it is in step with all
     for (const ClockLedger::Clock& maker : makers) {
-        const std::optional<Stamp> lag = lag_of(maker);
-        const Stamp reads = lag ? mesh_time - *lag : maker.last - any_lead_max;
+        const std::optional<Lag> lag = lag_of(maker);
+        const Stamp least = lag ? mesh_time - lag->most : maker.last - any_lead_max;
+        const Stamp most = lag ? mesh_time - lag->least : least;
         is_linked = is_linked && lag_of(maker, steps);
-        reading = {std::min(reading.least.value_or(reads), reads),
-                   std::max(reading.most.value_or(reads), reads)};
+        in_step = in_step ? lag_in_step(maker) : std::nullopt;
+        reading = {std::min(reading.least.value_or(least), least),
+                   std::max(reading.most.value_or(most), most)};
     }
-    const bool is_own_clock = is_linked && *reading.least >= mesh_time - clock_step_min &&
-                              *reading.most <= mesh_time + clock_step_min;
+    in_step = is_linked ? in_step : std::nullopt;
+    const Stamp present = bridges_.empty() ? mesh_time : reading.most.value_or(mesh_time);
     reading = {reading.least.value_or(0) - drift(),
                is_linked ? std::optional{*reading.most + drift()} : std::nullopt};
     if (const auto seen = std::ranges::lower_bound(sightings_, entry.index, {}, &Sighting::tip);
@@ -234,11 +290,11 @@ Freshness Timekeeper::freshness(Instant now, Stamp mesh_time, const Entry& entry
         reading.least = std::max(*reading.least, entry.stamp - any_lead_max + (now - seen->at) / stamp_tick);
     }
     Freshness freshness = gauge_age(reading, view_start, entry, pace_);
-    if (is_own_clock) {
-        freshness.since_stamp = pace_.real(std::max(mesh_time - entry.stamp, -clock_offset_max));
+    if (in_step) {
+        freshness.since_stamp = pace_.real(std::max(mesh_time - *in_step - entry.stamp, -clock_offset_max));
     }
     // Applications take this age as a sign that they are not reading the entry again.
-    if (is_own_clock && entry.stamp > mesh_time - (now - booted_) / stamp_tick + ordering::head_start) {
+    if (in_step && entry.stamp > present - (now - booted_) / stamp_tick + ordering::head_start) {
         freshness.age = freshness.age_max;
     }
     freshness.catch_up = freshness.catch_up || !freshness.age;
@@ -252,7 +308,7 @@ std::optional<UnbrokenTime> Timekeeper::unbroken_time(Stamp mesh_time) const {
     const ClockLedger& ledger = order_.clocks();
     Stamp since = ledger.forgotten_through();
     for (const ClockLedger::Clock& clock : ledger.clocks()) {
-        if (std::abs(lag_of(clock).value_or(clock_offset_max)) > clock_step_min) {
+        if (!lag_in_step(clock)) {
             since = std::max(since, ledger.is_in_use(clock) ? commit_point() : clock.last);
         }
     }

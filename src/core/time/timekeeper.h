@@ -2,6 +2,7 @@
 
 #include "core/replica/order/order.h"
 #include "core/time/age_gauge.h"
+#include "core/time/clock_bridges.h"
 #include "core/time/clock_handshake.h"
 #include "core/time/folder_age.h"
 #include "core/time/unbroken_time.h"
@@ -13,7 +14,7 @@ namespace emberline {
 class Timekeeper {
 public:
     // The order stamps by its clock from now on.
-    Timekeeper(Order& order, const NodeConfig& config, BootId boot, Instant now);
+    Timekeeper(Order& order, GossipStore& gossip, const NodeConfig& config, BootId boot, Instant now);
     Timekeeper(const Timekeeper&) = delete;
     Timekeeper& operator=(const Timekeeper&) = delete;
 
@@ -25,6 +26,12 @@ public:
     void write_hello(Instant now, Stamp mesh_time, BitWriter& out);
     void hear_hello(Instant now, Stamp mesh_time, BootId sender, BitReader& in, std::size_t neighbours);
     [[nodiscard]] std::optional<Instant> hello_due() const { return handshake_.hello_due(); }
+
+    // It has a peer over an IP link, so its island's clock needs a name, even if no source is there.
+    void note_peer() { has_peer_ = true; }
+    [[nodiscard]] ClockBridges& bridges() { return bridges_; }
+    // Beyond IP links, mesh time may be this far ahead.
+    [[nodiscard]] Stamp far_lead() const;
 
     [[nodiscard]] Duration uptime(Instant now) const { return now - booted_; }
     [[nodiscard]] ClockName clock_name() const { return clock_.name(); }
@@ -56,8 +63,12 @@ private:
 
     enum class OwnSteps : std::uint8_t { believed, doubted };
 
-    [[nodiscard]] std::optional<Stamp> lag_of(const ClockLedger::Clock& clock,
-                                              OwnSteps steps = OwnSteps::believed) const;
+    [[nodiscard]] std::optional<Stamp> linked_lag_of(const ClockLedger::Clock& clock, OwnSteps steps) const;
+    [[nodiscard]] std::optional<Lag> bridged_lag_of(ClockName name, OwnSteps steps) const;
+    [[nodiscard]] std::optional<Lag> lag_of(const ClockLedger::Clock& clock,
+                                            OwnSteps steps = OwnSteps::believed) const;
+    // How much less it reads, if it is this node's clock, or runs beside it beyond IP links.
+    [[nodiscard]] std::optional<Stamp> lag_in_step(const ClockLedger::Clock& clock) const;
     [[nodiscard]] Stamp reading_at_boot(Instant now, Stamp mesh_time) const;
     [[nodiscard]] Stamp drift() const;
     [[nodiscard]] Stamp commit_point() const { return order_.watermarks().commit_point.through; }
@@ -68,8 +79,10 @@ private:
     OwnClock clock_;
     const Order& order_;
     ClockHandshake handshake_;
+    ClockBridges bridges_;
     Pace pace_;
     bool is_console_;
+    bool has_peer_ = false;
     Instant booted_;
     Instant coined_at_;
     std::uint64_t steps_ = 0;

@@ -17,6 +17,18 @@ std::string histogram_text(std::string_view name, const LatencyHistogram& histog
                name, histogram.count, histogram.sum_s);
 }
 
+void add_links(const std::vector<ip::LinkStatus>& links, const LinkCounters& counters, const auto& add) {
+    const auto links_up =
+        std::ranges::count(links, true, [](const ip::LinkStatus& link) { return link.fault.empty(); });
+    add("links_up", links_up, "IP links that are open.");
+    add("links_down", std::ssize(links) - links_up, "Peers that this node dials in vain.");
+    add("links_opened_total", counters.opened, "IP links opened; it grows while one flaps.");
+    add("links_refused_total", counters.refused, "Callers that never proved that they have the mesh's key.");
+    add("link_packets_malformed_total", counters.malformed, "Packets that ended their IP link.");
+    add("link_bytes_sent_total", counters.bytes_sent, "Bytes of packets sent over IP links.");
+    add("link_bytes_received_total", counters.bytes_received, "Bytes of packets received over IP links.");
+}
+
 }  // namespace
 
 std::string metrics_text(const NodeStatus& status, const HostCounters& counters,
@@ -62,6 +74,7 @@ std::string metrics_text(const NodeStatus& status, const HostCounters& counters,
     add("frames_other_format_total", status.transport.frames_other_format, "Frames of another wire format.");
     add("frames_dropped_total", counters.frames_dropped,
         "Frames too late for the modem, or not taken by it.");
+    add_links(status.links, counters.links, add);
     add("disk_writes_total", counters.writes, "Synced writes.");
     add("disk_writes_failed_total", counters.writes_failed, "Writes that failed.");
     add("disk_write_seconds_total", counters.write_time.count(), "Time spent writing and syncing.");

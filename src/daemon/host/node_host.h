@@ -6,6 +6,7 @@
 #include "bundle/data_folder.h"
 #include "core/node.h"
 #include "core/service/read/cursor.h"
+#include "daemon/host/link_port.h"
 #include "daemon/host/pause_clock.h"
 #include "daemon/host/proof_checker.h"
 #include "daemon/host/submit_times.h"
@@ -20,6 +21,7 @@ struct HostCounters {
     std::uint64_t writes = 0;
     std::uint64_t writes_failed = 0;
     std::chrono::duration<double> write_time{};
+    LinkCounters links;
 };
 
 // Told of changes from inside the radio port's calls, so `now` is fresh.
@@ -34,7 +36,8 @@ public:
 class NodeHost final : private RadioClient {
 public:
     // It installs the folder before its first write, if that is still to do.
-    NodeHost(boost::asio::io_context& loop, DataFolder& folder, RadioPort& radio, Seed seed);
+    NodeHost(boost::asio::io_context& loop, DataFolder& folder, RadioPort& radio, Seed seed,
+             LinkPort* links = nullptr);
     ~NodeHost() override;  // waits for the write under way
     NodeHost(const NodeHost&) = delete;
     NodeHost& operator=(const NodeHost&) = delete;
@@ -87,6 +90,7 @@ private:
     DataFolder& folder_;
     Store& store_ = folder_.store;
     RadioPort& radio_;
+    LinkPort* links_;  // null without IP links
     Node node_;
     NodeObserver* observer_ = nullptr;
     LogIndex delivered_;

@@ -4,6 +4,7 @@
 
 #include "sim/swarm/draw.h"
 #include "sim/swarm/go_on.h"
+#include "sim/swarm/ip_links.h"
 #include "sim/swarm/plot.h"
 #include "sim/swarm/revocations.h"
 #include "sim/swarm/roster_changes.h"
@@ -14,8 +15,10 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::array<double, trait_names.size()> trait_odds{0.03, 0.06, 0.2,  0.12, 0.08, 0.25,
-                                                            0.4,  0.15, 0.25, 0.05, 0.1,  0.25};
+constexpr std::array<double, trait_names.size()> trait_odds{0.03, 0.06, 0.2,  0.12, 0.08, 0.25, 0.4,
+                                                            0.15, 0.25, 0.05, 0.1,  0.25, 0.2};
+// Links change the whole run, so the seeds of known bugs, which are all below this, draw none.
+constexpr std::uint64_t first_linked_seed = 1'000'000'000;
 
 std::vector<NodeId> nodes_of(const Scenario& scenario, Role role) {
     std::vector<NodeId> ids;
@@ -268,9 +271,12 @@ void vary_sizes(Random& random, Scenario& scenario) {
 
 }  // namespace
 
-Traits draw_traits(Random& random) {
+Traits draw_traits(Random& random, std::uint64_t seed) {
     Traits traits;
     for (std::size_t trait = 0; trait < trait_odds.size(); ++trait) {
+        if (static_cast<Trait>(trait) == Trait::ip_links && seed < first_linked_seed) {
+            continue;
+        }
         // Traits that came later draw aside, so that the seeds of known bugs keep their plots.
         Random aside{Seed{Random{random}.next() + trait}};
         if ((trait <= static_cast<std::size_t>(Trait::go_on) ? random : aside).chance(trait_odds.at(trait))) {
@@ -307,6 +313,9 @@ void apply_traits(Random& random, Plot& plot) {
     }
     if (plot.traits.has(Trait::any_size)) {
         vary_sizes(random, scenario);
+    }
+    if (plot.traits.has(Trait::ip_links)) {
+        add_link_outages(random, scenario);
     }
     if (plot.traits.has(Trait::go_on)) {
         add_orders_to_go_on(random, plot);

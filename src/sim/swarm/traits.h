@@ -23,10 +23,11 @@ enum class Trait : std::uint8_t {
     go_on,  // disks are sound; voters are called gone that are only hidden, and in the end some are destroyed
     clock_steps,  // islands keep their time through power cuts, and return with it; commands carry expiries
     roster_changes,  // names and zones move, and units are swapped and retired, amid commands to them
+    ip_links,        // they loop and flap, and some units have no other way to the field
 };
-inline constexpr std::array<std::string_view, 12> trait_names{
-    "collections", "long_outage", "old_counters", "tight_caps", "lost_seconds", "retries",
-    "any_size",    "slow_disks",  "revocations",  "go_on",      "clock_steps",  "roster_changes"};
+inline constexpr std::array<std::string_view, 13> trait_names{
+    "collections", "long_outage", "old_counters", "tight_caps",  "lost_seconds",   "retries", "any_size",
+    "slow_disks",  "revocations", "go_on",        "clock_steps", "roster_changes", "ip_links"};
 
 class Traits {
 public:
@@ -37,7 +38,7 @@ private:
     std::bitset<trait_names.size()> set_;
 };
 
-[[nodiscard]] Traits draw_traits(Random& random);
+[[nodiscard]] Traits draw_traits(Random& random, std::uint64_t seed);
 // Rewrites a finished plot to have its traits.
 void apply_traits(Random& random, Plot& plot);
 

@@ -65,6 +65,14 @@ void Watch::describe(const Plot& plot) const {
         options_.trace(fmt::format("after {} views, {} ticks and {} messages", plot.past.views,
                                    plot.past.stamp, plot.past.messages));
     }
+    for (const IpLink& link : scenario.ip_links) {
+        std::string outages;
+        for (const auto& [start, end] : link.outages) {
+            outages += fmt::format("; out from {:.3f} to {:.3f}", to_seconds(start), to_seconds(end));
+        }
+        options_.trace(fmt::format("IP link{}: {} and {} ms{}", ids_of({link.dialler, link.listener}),
+                                   link.delays[0].count() / 1000, link.delays[1].count() / 1000, outages));
+    }
     for (const Fault& fault : scenario.faults) {
         options_.trace(
             fmt::format("from {:.3f} to {:.3f}: {}{}", to_seconds(fault.at), to_seconds(fault.until),
