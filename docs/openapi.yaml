@@ -160,6 +160,38 @@ paths:
             application/x-ndjson: {schema: {$ref: "#/components/schemas/Unit"}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/nodes.geojson:
+    get:
+      operationId: mapNodes
+      summary: The same as GeoJSON (RFC 7946)
+      parameters:
+        - $ref: "#/components/parameters/target"
+        - {name: wait, in: query, schema: {type: boolean}}
+        - $ref: "#/components/parameters/timeout_s"
+        - $ref: "#/components/parameters/stale"
+      responses:
+        "200":
+          description: >-
+            A feature for each unit, with a null geometry if it has no place. Its properties are a Unit's, made flat:
+            `zones` are joined by `;`, and the last command's begin with `last_command_`.
+          content:
+            application/geo+json: {schema: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/links:
+    get:
+      operationId: getLinks
+      summary: What this console's last census of links found
+      responses:
+        "200": {$ref: "#/components/responses/Links"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: checkLinks
+      summary: Call a census of links, in a mesh of up to 800 units
+      responses:
+        "200": {$ref: "#/components/responses/Links"}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/state:
     post:
       operationId: reportState
@@ -289,6 +321,22 @@ components:
     wait: {name: wait, in: query, schema: {type: string, enum: [queued, accepted, delivered, confirmed]}, description: A submit waits for `accepted` by default.}
 
   responses:
+    Links:
+      description: The links between fixed units, without those that are silent now
+      content:
+        application/json:
+          schema:
+            type: object
+            properties:
+              under_way: {type: boolean}
+              age_s: {type: number, nullable: true, description: Null if none has finished since this console started.}
+              sound: {type: array, items: {type: array, items: {type: integer}}, description: Pairs of ids.}
+              weak: {type: array, items: {type: array, items: {type: integer}}, description: Neither end hears a third of the other's hellos.}
+              apart: {type: array, items: {type: integer}, description: No sound link joins these to the largest piece.}
+              single_points:
+                type: array
+                items: {type: array, items: {type: integer}}
+                description: Pairs of an id and how many others its loss would part from that piece.
     Command:
       description: It has got as far as asked
       content:
@@ -474,6 +522,7 @@ components:
             index: {type: integer, format: int64}
             console: {type: integer}
             text: {type: string}
+            age_max_s: {type: number, nullable: true}
             zone: {type: string, nullable: true}
             verdict: {$ref: "#/components/schemas/Verdict"}
             receipt: {$ref: "#/components/schemas/ReceiptState"}

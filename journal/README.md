@@ -127,6 +127,7 @@ Older topics say *parcel* for message, *piece* for fragment, *mark* for watermar
 | [`emberline act`](act.md) | A client in the same program has the rules of the gate and the siren. A swapped gate takes its last position. |
 | [The MQTT bridge](bridge.md) | The cursor is kept in a file and at the broker. Senders echo a clock, since MQTT dates nothing. |
 | [What the page may say of a command](page-rows.md) | Each press is a new command, and only its row repeats it. |
+| [The map and the board](board.md) | Green only for what is known. Links are measured by a census of their own, which takes minutes. |
 | [Times of day and receipts in an export](logbook.md) | Each console dates stamps by its own clock, at no airtime. |
 
 ## Real links

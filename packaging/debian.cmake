@@ -27,6 +27,8 @@ foreach(unit emberline.service emberline-bridge.service emberline-act@.service)
 endforeach()
 install(FILES packaging/defaults RENAME emberline DESTINATION /etc/default COMPONENT service EXCLUDE_FROM_ALL)
 install(FILES CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DOCDIR} COMPONENT node)
+install(FILES /usr/share/doc/libjs-leaflet/copyright RENAME copyright.leaflet DESTINATION ${CMAKE_INSTALL_DOCDIR}
+        COMPONENT node)
 
 string(TIMESTAMP build_date "%a, %d %b %Y 00:00:00 +0000" UTC)
 configure_file(packaging/changelog.in changelog @ONLY)

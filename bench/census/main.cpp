@@ -20,6 +20,7 @@ struct Options {
     std::size_t deaths = 5;
     int seconds = 400;
     bool states = false;
+    bool links = false;
 };
 
 struct Tally {
@@ -88,6 +89,30 @@ Tally watch(Mesh& mesh, const std::vector<NodeId>& consoles, const Options& opti
     return tally;
 }
 
+nlohmann::json survey_links(Mesh& mesh, NodeId console) {
+    const TrueTime began = mesh.now();
+    std::uint64_t frames = 0;
+    mesh.on_air = [&](const AirRecord&) { ++frames; };
+    mesh.call(console, [](Node& node, Instant now) { node.want_links(now); });
+    LinkSurvey survey{.is_under_way = true};
+    Seconds mapping{};
+    for (; survey.is_under_way; mesh.run_for(look_gap)) {
+        mesh.call(console, [&](Node& node, Instant now) {
+            const auto start = std::chrono::steady_clock::now();
+            survey = node.links(now);
+            mapping = std::chrono::steady_clock::now() - start;
+        });
+    }
+    mesh.on_air = {};
+    return {{"took_s", Seconds{mesh.now() - began}.count()},
+            {"frames_per_node", static_cast<double>(frames) / static_cast<double>(mesh.running().size())},
+            {"mapping_cpu_s", mapping.count()},
+            {"sound", survey.map.sound.size()},
+            {"weak", survey.map.weak.size()},
+            {"apart", survey.map.apart},
+            {"single_points", survey.map.single_points}};
+}
+
 ExitCode run(const Options& options, Output& output) {
     const Scenario scenario = load_scenario(options.scenario);
     std::vector<NodeId> consoles;
@@ -102,7 +127,7 @@ ExitCode run(const Options& options, Output& output) {
         mesh.call(id, [&](Node& node, Instant) { node.report_state(state_of(id)); });
     }
     const Tally tally = watch(mesh, consoles, options);
-    const nlohmann::json figures{
+    nlohmann::json figures{
         {"frames_per_node_s",
          static_cast<double>(tally.frames) / static_cast<double>(scenario.nodes.size()) / options.seconds},
         {"wrongly_silent_percent",
@@ -111,6 +136,9 @@ ExitCode run(const Options& options, Output& output) {
         {"states_lacking", tally.wrong_states},
         {"first_answer_s", Seconds{tally.first_answer.value_or(Duration{})}.count()},
         {"death_shown_after_s", Seconds{tally.longest_unshown + look_gap}.count()}};
+    if (options.links && !consoles.empty()) {
+        figures["links"] = survey_links(mesh, consoles.front());
+    }
     output.result(figures, figures.dump());
     return ExitCode::ok;
 }
@@ -123,6 +151,7 @@ void add_options(Command program) {
     program.option("--seconds", options.seconds, "How long to watch")
         .between(1, std::chrono::seconds{24h}.count());
     program.flag("--states", options.states, "Every unit reports a battery level and a state");
+    program.flag("--links", options.links, "The first console then calls a census of links");
     program.on_run([&options](Output& output) { return run(options, output); });
 }
 

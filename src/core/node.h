@@ -7,6 +7,7 @@
 #include "core/ip/greeting.h"
 #include "core/ip/stream.h"
 #include "core/port/disk.h"
+#include "core/service/census/link_map.h"
 #include "core/service/census/unit_status.h"
 #include "core/service/console/command.h"
 #include "core/service/read/delivery.h"
@@ -78,6 +79,7 @@ public:
     // Somebody looks at this console's table of units. One who is `eager` waits for the census, and wants a
     // newer one.
     void want_census(Instant now, bool eager);
+    void want_links(Instant now);  // at a console: ask every unit whom it hears
     // A technician's order: give up the history that this node lacks, and deliver from the present on.
     // It stands once that write is durable. Nothing at a console that might give up retry keys with it.
     std::optional<WriteId> start_at_present(Instant now);
@@ -132,6 +134,7 @@ public:
     // At a console: those on its roster, in its log or in a census, rising.
     [[nodiscard]] std::vector<NodeId> units() const;
     [[nodiscard]] UnitStatus unit(Instant now, NodeId id);
+    [[nodiscard]] LinkSurvey links(Instant now) const;
     [[nodiscard]] OrdersInForce orders_in_force() const;
     [[nodiscard]] const RosterLog& roster() const;
     // A host that has seen it paused for so long, under whatever causes, says so.

@@ -24,6 +24,17 @@ void Node::want_census(Instant now, bool eager) {
     }
 }
 
+void Node::want_links(Instant now) {
+    if (parts_->console_) {
+        parts_->unit_watch_.census().want_links(now, parts_->transport_->mesh_time(now));
+        parts_->follow_up_change(now);
+    }
+}
+
+LinkSurvey Node::links(Instant now) const {
+    return parts_->unit_watch_.census().links(parts_->transport_->mesh_time(now));
+}
+
 bool Node::awaits_census() const {
     return parts_->unit_watch_.census().is_wanted();
 }

@@ -6,8 +6,8 @@
 #include <cmath>
 #include <map>
 
+#include "core/base/link_graph.h"
 #include "core/base/require.h"
-#include "field/link_graph.h"
 #include "scenario/geometry.h"
 
 namespace emberline {

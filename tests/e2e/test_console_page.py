@@ -13,7 +13,7 @@ from test_proofs import edit_document
 
 
 def open_page(browser, node):
-    browser.get(f"{node.url}/#token={node.token}")
+    browser.get(f"{node.url}/#token={node.token}&details")
     await_text(browser, "#title", str(node.id))
 
 
@@ -30,7 +30,7 @@ def send(browser, text, targets="", expiry="never"):
 
 def test_a_command_goes_from_queued_to_accepted_to_confirmed(stranded_console, browser, cli):
     console, gate = stranded_console, stranded_console.mesh.relays[0]
-    browser.get(cli("status", "--page", "--data", console.data, "--json")["page"])
+    browser.get(cli("status", "--page", "--data", console.data, "--json")["page"] + "&details")
     await_text(browser, "#summary", "Founders not heard from")
     assert console.token not in browser.current_url
 
@@ -44,7 +44,7 @@ def test_a_command_goes_from_queued_to_accepted_to_confirmed(stranded_console, b
     gate.call("POST", "/v1/log/1/done")
     await_text(browser, "#commands .state", "confirmed")
     await_text(browser, "#log", "close gate 2")
-    await_text(browser, "#summary[aria-live=off]", "The order was last seen working")
+    await_text(browser, "#summary", "The order was last seen working")
 
     fetched = browser.execute_script("return performance.getEntriesByType('resource').map(entry => entry.name)")
     assert fetched and all(url.startswith(console.url + "/") for url in fetched)
@@ -53,7 +53,7 @@ def test_a_command_goes_from_queued_to_accepted_to_confirmed(stranded_console, b
 
 
 def test_it_asks_for_the_token_shows_refusals_and_keeps_markup_as_text(lone_console, browser):
-    browser.get(lone_console.url)
+    browser.get(lone_console.url + "/#details")
     await_text(browser, "#sign-in", "token")
     browser.find_element(By.ID, "token").send_keys("wrong\n")
     await_text(browser, "#sign-in-problem", "not this node's token")
@@ -76,7 +76,7 @@ def try_again(browser):
         return Boolean(button)"""))
 
 
-def cut_link(browser, lets_posts_arrive):
+def cut_link(browser, lets_posts_arrive, says_so="#summary"):
     """No answer reaches the page, until it is loaded again."""
     browser.execute_script("""const real = window.fetch;
         window.posts = 0;
@@ -87,7 +87,7 @@ def cut_link(browser, lets_posts_arrive):
           window.posts += options.method === "POST";
           throw new TypeError("the link is down");
         };""", lets_posts_arrive)
-    await_text(browser, "#summary", "does not answer")
+    await_text(browser, says_so, "does not answer")
 
 
 @pytest.mark.parametrize("has_arrived", [False, True])
@@ -236,13 +236,13 @@ def test_a_token_in_base_64_opens_the_page(lone_console, browser, cli):
     lone_console.stop()
     (lone_console.bundle / "api-token").write_text("q+3/Zm9vYmFyYmF6cXV4MTIzNDU2Nzg5MGFiY2RlZmc=\n")
     lone_console.start()
-    browser.get(cli("status", "--page", "--data", lone_console.data, "--json")["page"])
+    browser.get(cli("status", "--page", "--data", lone_console.data, "--json")["page"] + "&details")
     eventually(lambda: text_of(browser, "#summary") or text_of(browser, "#sign-in-problem"))
     assert not text_of(browser, "#sign-in-problem")
 
 
 def test_it_sends_through_a_proxy_that_changes_the_host(lone_console, browser):
-    browser.get(f"{behind_nginx(lone_console)[1]}/#token={lone_console.token}")
+    browser.get(f"{behind_nginx(lone_console)[1]}/#token={lone_console.token}&details")
     await_text(browser, "#title", "1")
     send(browser, "close gate 7")
     await_text(browser, "#log", "close gate 7")
@@ -271,11 +271,11 @@ def test_the_banner_tells_of_a_cut_and_the_list_says_what_it_cost(mesh, browser)
     console = mesh.consoles[0]
     open_page(browser, console)
     await_text(browser, "#summary", "Delivering")
-    assert tone_of_banner(browser) == "good"
+    eventually(lambda: tone_of_banner(browser) == "good")
     for node in mesh.nodes[1:]:
         node.kill()
     await_text(browser, "#summary", "is cut off")
-    assert tone_of_banner(browser) == "bad" and not re.search("Delivering|heard|spare", text_of(browser, "#banner"))
+    assert tone_of_banner(browser) == "bad" and not re.search("Delivering|heard|spare", text_of(browser, "#status"))
 
     # The first may be stamped, and then cannot expire.
     for number in range(1, 6):
@@ -324,17 +324,21 @@ def test_a_zone_a_failure_and_a_silent_unit_show_in_the_list_and_the_table(named
     eventually(lambda: siren.call("POST", "/v1/log/1/failed", reason="<b>jammed").status == 200)
     await_text(browser, "#commands li:last-child", "<b>jammed")
     send(browser, "open", targets="Gate 3, siren-4")
+    await_text(browser, "#question", "Open 2 units?")
+    browser.find_element(By.ID, "yes").click()
     await_text(browser, "#log .facts", "from base · to Gate 3, siren-4")
 
     assert gate.call("POST", "/v1/state", battery=9, state="<b>shut").status == 200
-    browser.find_element(By.CSS_SELECTOR, "#units summary").click()
-    await_text(browser, "#unit-rows tr", "silent")
-    assert "siren-5" in text_of(browser, "#unit-rows tr")
+    assert not is_wider_than_phone(browser)
+    browser.find_element(By.ID, "other-view").click()
+    await_text(browser, ".unit", "silent")
+    assert "siren-5" in text_of(browser, ".unit")
     assert not is_wider_than_phone(browser)
     browser.find_element(By.ID, "unit-filter").send_keys("zone:gates")
-    await_text(browser, "#unit-counts", "2 of 7 units · 1 low on battery")
-    assert all(words in text_of(browser, "#unit-rows tr") for words in ("Gate 3", "<b>shut", "battery 9%", "open"))
-    assert re.search(r"shut\nas of \d+ (s|min) ago", text_of(browser, "#unit-rows tr"))
+    await_text(browser, "#unit-counts", "2 of 7 units")
+    await_text(browser, ".unit", "battery 9%")
+    assert all(words in text_of(browser, ".unit") for words in ("Gate 3", "<b>shut", "open"))
+    assert re.search(r"shut\n\d+ (s|min) ago", text_of(browser, ".unit"))
 
 
 def test_a_name_of_digits_and_spaces_is_not_taken_for_ids(make_mesh, browser):
@@ -383,7 +387,7 @@ def test_a_wall_display_cannot_send_and_marks_forged_and_unsigned_entries(make_m
     for text in ["signed", "x" * 200]:
         honest.send(text)
     assert keyless.submit("under a wrong key").json["verdict"] == "forged"
-    browser.get(f"{honest.url}/#token={(honest.bundle / 'read-token').read_text().strip()}")
+    browser.get(f"{honest.url}/#token={(honest.bundle / 'read-token').read_text().strip()}&details")
     await_text(browser, "#log", "FORGED")
     assert [("FORGED" in row, "unsigned" in row) for row in texts_of(browser, "#log tr")] == [
         (True, False), (False, True), (False, False)]

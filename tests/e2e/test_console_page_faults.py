@@ -147,7 +147,7 @@ def test_an_emptied_node_that_hears_nobody_says_that_it_cannot_tell(mesh, browse
     boot(relay, in_reach=False, emptied=True)
     open_page(browser, relay)
     await_text(browser, "#summary", "hears no other node, so it cannot tell")
-    assert "not founded" not in text_of(browser, "#banner") and "provision" not in text_of(browser, "#banner")
+    assert "not founded" not in text_of(browser, "body") and "provision" not in text_of(browser, "body")
 
 
 def hand_off(browser, verb):

@@ -93,7 +93,7 @@ def test_the_file_is_valid_openapi(written):
 
 
 def test_it_has_every_route_and_option_of_the_node_and_no_other(lone_console, operations):
-    served = re.findall(r"\b([A-Z]+) (/[\w/-]+)", lone_console.call("GET", "/v1").json["message"])
+    served = re.findall(r"\b([A-Z]+) (/[\w/.-]+)", lone_console.call("GET", "/v1").json["message"])
     assert set(served) == set(operations)
     for (method, path), operation in operations.items():
         if path != "/metrics":
@@ -137,6 +137,8 @@ def test_every_answer_fits_it_and_every_field_of_it_is_answered(named_mesh, oper
             (gate, "POST", "/v1/state", {"battery": 80, "state": "shut"}), (console, "GET", "/v1/commands", {}),
             (console, "GET", "/v1/log", {"record": True, "stale": True}), (console, "GET", "/v1/roster", {}),
             (console, "GET", "/v1/nodes", {"wait": True, "stale": True}), (console, "GET", "/metrics", {}),
+            (console, "GET", "/v1/nodes.geojson", {"stale": True}),
+            (console, "GET", "/v1/links", {}), (console, "POST", "/v1/links", {}),
             (console, "POST", "/v1/sign-off", {}), (console, "POST", "/v1/sign-on", {}),
             (gate, "POST", "/v1/renew-evidence", {}),
             (gate, "GET", "/v1/inbox", {}), (gate, "POST", "/v1/start-at-present", {})]:

@@ -108,7 +108,7 @@ def test_the_page_works_over_tls(lone_console, trusting_browser, tmp_path, has_p
                                 program=shutil.which("nginx") or "/usr/sbin/nginx")
         eventually((tmp_path / "nginx.pid").exists)
         browser.execute_cdp_cmd("Security.setIgnoreCertificateErrors", {"ignore": True})
-    browser.get(f"https://{host}:{port}/#token={lone_console.token}")
+    browser.get(f"https://{host}:{port}/#token={lone_console.token}&details")
     await_text(browser, "#title", "1")
     send(browser, "close gate 7")
     await_text(browser, "#log", "close gate 7")

@@ -18,7 +18,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
         const Instant now{time * stamp_tick};
         const auto sender = static_cast<NodeId>(input.ConsumeIntegralInRange(2, 9));
         if (input.ConsumeBool() && config.role == Role::console) {
-            census.want(now, time, false);
+            input.ConsumeBool() ? census.want_links(now, time) : census.want(now, time, false);
         }
         const Bytes bytes = input.ConsumeBytes<std::uint8_t>(input.ConsumeIntegral<std::uint8_t>());
         if (const std::optional<CensusPiggyback> rider = decode_rider(bytes)) {
@@ -29,6 +29,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
         census.look(now, time);
         require(census.rider(now, time).size() <= rider_bytes_max, "a rider fits");
         std::ignore = census.status_of(sender, time);
+        std::ignore = census.links(time);
     }
     return 0;
 }

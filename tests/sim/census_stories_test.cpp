@@ -36,6 +36,36 @@ TEST(CensusStory, ConsolesThatWatchDoNotEndASlowCensus) {
     });
 }
 
+LinkSurvey survey_links(Mesh& mesh) {
+    LinkSurvey survey;
+    mesh.call(waiter, [](Node& at, Instant now) { at.want_links(now); });
+    seconds_until(mesh, [&] {
+        mesh.call(waiter, [&](Node& at, Instant now) { survey = at.links(now); });
+        return !survey.is_under_way;
+    });
+    EXPECT_TRUE(survey.age);
+    return survey;
+}
+
+TEST(CensusStory, ACensusOfLinksFindsTheOneRelayThatJoinsTwoYards) {
+    Mesh mesh{field(bridge_between(8), 1)};
+    warm_up(mesh);
+    const LinkSurvey survey = survey_links(mesh);
+    EXPECT_THAT(survey.map.single_points, ElementsAre(testing::Pair(node(17), 7)));
+    EXPECT_THAT(survey.map.apart, IsEmpty());
+}
+
+TEST(CensusStory, ACensusOfLinksLeavesTheTableAsItWasAndBlamesNobodyInASoundField) {
+    Mesh mesh{field(grid_of(49), 2)};
+    warm_up(mesh);
+    mesh.call(node(20), [](Node& at, Instant) { at.report_state({50, "open"}); });
+    const LinkSurvey survey = survey_links(mesh);
+    EXPECT_THAT(survey.map.single_points, IsEmpty());
+    EXPECT_THAT(survey.map.apart, IsEmpty());
+    EXPECT_LT(20 * survey.map.weak.size(), survey.map.sound.size());
+    mesh.call(waiter, [](Node& at, Instant now) { EXPECT_EQ(at.unit(now, node(20)).state.text, "open"); });
+}
+
 TEST(CensusStory, EveryAnswerCrossesAFieldThatIsFarLongerThanItIsWide) {
     Mesh mesh{field(ribbon_of(150), 1)};
     warm_up(mesh);

@@ -9,6 +9,7 @@
 #include "core/time/pace.h"
 #include "daemon/api/documents.h"
 #include "daemon/api/handoff.h"
+#include "daemon/api/link_routes.h"
 #include "daemon/api/metrics.h"
 #include "daemon/api/page_files.h"
 #include "daemon/api/query_options.h"
@@ -66,6 +67,10 @@ std::vector<Api::Route> Api::make_routes() {
         {"POST", "/v1/log/#/done", report(Outcome::done)},
         {"POST", "/v1/log/#/failed", report(Outcome::failed)},
         {"GET", "/v1/nodes", [this](const Call& call) { units_.list_nodes(call.request, call.exchange); }},
+        {"GET", "/v1/nodes.geojson",
+         [this](const Call& call) { units_.map_nodes(call.request, call.exchange); }},
+        {"GET", "/v1/links", [this](const Call& call) { answer_links(host_, call.request, call.exchange); }},
+        {"POST", "/v1/links", [this](const Call& call) { answer_links(host_, call.request, call.exchange); }},
         {"GET", "/v1/roster", [this](const Call& call) { units_.list_roster(call.request, call.exchange); }},
         {"POST", "/v1/state", [this](const Call& call) { units_.report_state(call.request, call.exchange); }},
         {"GET", "/v1/status", status_after(nullptr)},

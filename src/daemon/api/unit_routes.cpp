@@ -1,5 +1,7 @@
 #include "daemon/api/unit_routes.h"
 
+#include <fmt/format.h>
+
 #include <nlohmann/json.hpp>
 
 #include "core/base/names.h"
@@ -15,10 +17,13 @@ namespace {
 
 constexpr std::chrono::milliseconds census_poll_gap{200};
 constexpr std::size_t rows_at_once_max = 32;  // the same thread serves the radio
+constexpr const char* collection_start = R"({"type":"FeatureCollection","features":[)"
+                                         "\n";
 
 struct Row {
     NodeId id{};
     UnitStatus status;
+    std::optional<Duration> command_age;
 };
 
 Document label_document(const UnitLabel& label) {
@@ -32,12 +37,13 @@ Document label_document(const UnitLabel& label) {
     return document;
 }
 
-Document last_command_document(const LastCommand& last) {
+Document last_command_document(const LastCommand& last, std::optional<Duration> age) {
     const Entry& entry = last.entry;
     Document document;
     document["index"] = entry.index;
     document["console"] = entry.console;
     document["text"] = payload_text(entry.payload);
+    document["age_max_s"] = seconds_or_null(age);
     document["zone"] = entry.zone ? Document(entry.zone->name) : Document{};
     document["verdict"] = name_of(entry.verdict, verdict_names);
     document["receipt"] = name_of(last.receipt, receipt_state_names);
@@ -46,7 +52,8 @@ Document last_command_document(const LastCommand& last) {
     return document;
 }
 
-void add_status(Document& document, const UnitStatus& status) {
+void add_status(Document& document, const Row& row) {
+    const UnitStatus& status = row.status;
     const std::optional<std::uint8_t> battery = status.state.battery_percent;
     document["heard"] = status.heard ? Document(*status.heard) : Document{};
     document["heard_age_s"] = seconds_or_null(status.heard_age);
@@ -54,18 +61,51 @@ void add_status(Document& document, const UnitStatus& status) {
     document["battery_age_s"] = seconds_or_null(status.battery_age);
     document["state"] = text_or_null(printable(status.state.text));
     document["state_age_s"] = seconds_or_null(status.state_age);
-    document["last_command"] = status.last_command ? last_command_document(*status.last_command) : Document{};
+    document["last_command"] =
+        status.last_command ? last_command_document(*status.last_command, row.command_age) : Document{};
     document["last_command_known"] = status.knows_last_command;
+}
+
+// RFC 7946. Map programs want flat properties, and the same ones in every feature.
+Document feature_of(Document row) {
+    Document feature;
+    feature["type"] = "Feature";
+    feature["id"] = row["node"];
+    feature["geometry"] = nullptr;
+    if (!row["latitude"].is_null()) {
+        feature["geometry"]["type"] = "Point";
+        feature["geometry"]["coordinates"] = Document::array({row["longitude"], row["latitude"]});
+    }
+    Document last = std::move(row["last_command"]);
+    for (const char* const moved : {"latitude", "longitude", "last_command"}) {
+        row.erase(moved);
+    }
+    row["zones"] = fmt::to_string(fmt::join(row["zones"].get<std::vector<std::string>>(), ";"));
+    for (const char* const field :
+         {"index", "console", "text", "age_max_s", "verdict", "receipt", "reason"}) {
+        row[std::string{"last_command_"} + field] = std::move(last[field]);
+    }
+    feature["properties"] = std::move(row);
+    return feature;
 }
 
 }  // namespace
 
 void UnitRoutes::list_nodes(const HttpRequest& request, const ExchangePointer& exchange) {
+    read_table(request, exchange, Form::rows);
+}
+
+void UnitRoutes::map_nodes(const HttpRequest& request, const ExchangePointer& exchange) {
+    read_table(request, exchange, Form::features);
+}
+
+void UnitRoutes::read_table(const HttpRequest& request, const ExchangePointer& exchange, Form form) {
     const QueryOptions options{request, {"target", "wait", "timeout_s", "stale"}};
     const bool waits = options.flag("wait");
     const Duration patience = options.seconds("timeout_s", patience_max).value_or(census_patience);
     Reader wanted{.exchange = exchange,
                   .filter = parse_filter(options.text("target"), {}, host_.node().roster()),
+                  .form = form,
                   .waits_until = WallClock::now() + (waits ? patience : Duration{})};
     if (host_.config().role != Role::console) {
         exchange->reply(
@@ -84,7 +124,7 @@ void UnitRoutes::list_nodes(const HttpRequest& request, const ExchangePointer& e
 
 void UnitRoutes::list_roster(const HttpRequest& request, const ExchangePointer& exchange) {
     const QueryOptions none{request, {}};
-    if (const ReaderPointer reader = readers_.add({.exchange = exchange, .labels_only = true})) {
+    if (const ReaderPointer reader = readers_.add({.exchange = exchange, .form = Form::labels})) {
         begin_after_census(reader);
     }
 }
@@ -94,9 +134,9 @@ void UnitRoutes::begin_after_census(const ReaderPointer& reader) {
         reader->exchange->after(census_poll_gap, [this, reader] { begin_after_census(reader); });
         return;
     }
-    reader->units = reader->labels_only ? host_.node().roster().units() : units_in(reader->filter);
+    reader->units = reader->form == Form::labels ? host_.node().roster().units() : units_in(reader->filter);
     std::ranges::reverse(reader->units);
-    reader->exchange->set_bounded();
+    reader->exchange->set_bounded_as(reader->form == Form::features ? geojson_type : json_lines_type);
     host_.soon([this, reader](Node&, Instant now) { send_part(reader, now); });
 }
 
@@ -114,7 +154,7 @@ void UnitRoutes::send_part(const ReaderPointer& reader, Instant now) {
     std::vector<service::Delivery> entries;
     for (; !reader->units.empty() && rows.size() < rows_at_once_max; reader->units.pop_back()) {
         Row& row = rows.emplace_back(Row{reader->units.back()});
-        if (!reader->labels_only) {
+        if (reader->form != Form::labels) {
             row.status = host_.unit(now, row.id);
         }
         std::optional<LastCommand>& last = row.status.last_command;
@@ -123,6 +163,7 @@ void UnitRoutes::send_part(const ReaderPointer& reader, Instant now) {
         }
         service::Reading reading = host_.read(now, last->entry.index);
         if (auto* const delivery = std::get_if<service::Delivery>(&reading)) {
+            row.command_age = delivery->freshness.age_max;
             entries.push_back(std::move(*delivery));
         } else {
             last.reset();
@@ -131,19 +172,28 @@ void UnitRoutes::send_part(const ReaderPointer& reader, Instant now) {
     }
     host_.checker().check(std::move(entries), [this, reader, rows](std::vector<Entry> checked) mutable {
         auto next = checked.begin();
-        std::string lines;
+        std::vector<Document> documents;
         for (Row& row : rows) {
-            Document document = label_document(host_.node().roster().directory().label_of(row.id));
+            documents.push_back(label_document(host_.node().roster().directory().label_of(row.id)));
             if (row.status.last_command) {
                 row.status.last_command->entry = std::move(*next++);
             }
-            if (!reader->labels_only) {
-                add_status(document, row.status);
+            if (reader->form != Form::labels) {
+                add_status(documents.back(), row);
             }
-            lines += to_line(document);
         }
-        stream_part(reader, std::move(lines));
+        stream_part(reader, lines_of(*reader, std::move(documents)));
     });
+}
+
+std::string UnitRoutes::lines_of(Reader& reader, std::vector<Document> rows) {
+    const bool is_map = reader.form == Form::features;
+    std::string lines = is_map && !reader.has_begun ? collection_start : "";
+    for (Document& row : rows) {
+        lines += is_map && std::exchange(reader.has_begun, true) ? "," : "";
+        lines += to_line(is_map ? feature_of(std::move(row)) : std::move(row));
+    }
+    return is_map && reader.units.empty() ? lines + "]}\n" : lines;
 }
 
 void UnitRoutes::stream_part(const ReaderPointer& reader, std::string lines) {

@@ -32,7 +32,7 @@ public:
         });
     }
 
-    void set_bounded() override {}
+    void set_bounded_as(std::string_view /*content_type*/) override {}
 
     void stream(std::string lines, std::function<void()> on_sent) override {
         if (on_end_) {

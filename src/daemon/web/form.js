@@ -1,9 +1,11 @@
 // The form that sends a command.
 
+import { isMeant } from "./ask.js";
 import { byId, show } from "./page.js";
-import { mayBeName } from "./roster.js";
+import { folded, mayBeName } from "./roster.js";
 import { sendNew } from "./rows.js";
 import { showSent } from "./sent.js";
+import { allUnits, membersOf } from "./units.js";
 
 let quietSince = { index: 0, hash: null };
 
@@ -21,7 +23,15 @@ function targetsInForm() {
   const typed = byId("targets").value;
   const areIds = (part) => /^[\d\s,]*$/.test(typed) && !mayBeName(part);
   const targets = typed.split(",").flatMap((part) => (areIds(part) ? part.split(/\s/) : part.trim()));
-  return [...new Set(targets.filter(Boolean))].sort().join(",");
+  const asId = (target) => (mayBeName(target) ? target : target.replace(/^node[\s_-]*(\d+)$/i, "$1")); // as nameOf() has it
+  return [...new Set(targets.filter(Boolean).map(asId))].sort().join(",");
+}
+
+function isMeantFor(text, targets) {
+  const words = targets.toLowerCase().split(",").map(folded);
+  const zone = words[0].match(/^zone:-?(.+)/)?.[1];
+  const unitCalled = (word) => allUnits().find(({ node, name }) => [String(node), folded(name?.toLowerCase() || "")].includes(word)) || {};
+  return isMeant(text, zone ? membersOf(zone) : words.filter(Boolean).map(unitCalled), zone);
 }
 
 function commandInForm() {
@@ -50,6 +60,9 @@ export async function send(event) {
   }
   if (byId("targets").value.trim() && !query.has("targets")) {
     show("send-answer", "Not sent: “To” names no unit.");
+    return;
+  }
+  if (!await isMeantFor(text, query.get("targets") || "")) {
     return;
   }
   byId("send-button").disabled = true;

@@ -13,11 +13,11 @@ export class Refusal extends Error {
 }
 
 // Gives the answer's lines, parsed.
-export async function call(path, options = {}) {
+export async function call(path, options = {}, patienceMs = PATIENCE_MS) {
   const response = await fetch(path, {
     ...options,
     headers: { Authorization: `Bearer ${sessionStorage.getItem("token")}`, "Emberline-Page": location.origin },
-    signal: AbortSignal.timeout(PATIENCE_MS),
+    signal: AbortSignal.timeout(patienceMs),
   });
   const lines = (await response.text()).split("\n").filter(Boolean).map((line) => JSON.parse(line));
   if (!response.ok) {
@@ -31,18 +31,30 @@ export async function call(path, options = {}) {
 export function element(tag, className, ...children) {
   const made = document.createElement(tag);
   made.className = className;
-  made.append(...children);
+  made.append(...children.filter((child) => child !== ""));
   return made;
 }
 
-// Leaves what has not changed alone, so that a selection lasts and a screen reader stays quiet.
-export function show(id, ...children) {
-  const next = byId(id).cloneNode();
-  next.append(...children);
-  if (!next.isEqualNode(byId(id))) {
-    byId(id).replaceChildren(...next.childNodes);
+function patch(old, next) {
+  const olds = [...old.childNodes];
+  olds.slice(next.childNodes.length).forEach((child) => child.remove());
+  for (const [place, child] of [...next.childNodes].entries()) {
+    if (!olds[place]) {
+      old.append(child);
+    } else if (!olds[place].cloneNode().isEqualNode(child.cloneNode())) {
+      olds[place].replaceWith(child);
+    } else if (!olds[place].isEqualNode(child)) {
+      patch(olds[place], child);
+    }
   }
 }
+
+// Leaves what has not changed alone, so that a selection lasts, a tap lands and a screen reader stays quiet.
+export function show(id, ...children) {
+  patch(byId(id), element("div", "", ...children));
+}
+
+export const capital = (word) => word[0].toUpperCase() + word.slice(1);
 
 // Each fact stands apart, so that right-to-left text in one cannot reorder the others.
 export function factsOf(facts) {

@@ -4,11 +4,12 @@ import { call, show } from "./page.js";
 
 let names = new Map();
 let loading = null;
+let loadedFor = null;
 let hasLoaded = false;
 
 export const nameOf = (node) => names.get(node) || `node ${node}`;
 
-const folded = (name) => name.normalize("NFKC").split(/[\s_-]/).filter(Boolean).join("-");
+export const folded = (name) => name.normalize("NFKC").split(/[\s_-]/).filter(Boolean).join("-");
 export const mayBeName = (text) => !hasLoaded || [...names.values()].some((name) => folded(name) === folded(text));
 
 async function fetchRoster() {
@@ -19,8 +20,9 @@ async function fetchRoster() {
   show("known-targets", ...[...zones, ...new Set(names.values())].map((target) => new Option("", target)));
 }
 
-export function loadRoster() {
-  loading = loading || fetchRoster();
+export function loadRoster(revision) {
+  loading = (revision === loadedFor && loading) || fetchRoster();
+  loadedFor = revision;
   return loading;
 }
 

@@ -4,7 +4,7 @@ import { element, factsOf, show, spanOf, timeOfDay } from "./page.js";
 import { addressOf } from "./roster.js";
 import { NEWEST_SHOWN, OLDER_SHOWN, allRows, isInFlight, keepRows, refreshRows, tryAgain } from "./rows.js";
 
-const UNDER_WAY = ["saving", "queued", "pending"];
+export const UNDER_WAY = ["saving", "queued", "pending"];
 
 let presentPause = null;
 let hasDroppedSome = false;
@@ -63,7 +63,7 @@ function reasonFor({ command, obstacle, isLost }, pause) {
 }
 
 // Orders and lists of cancelled keys begin with this mark, and are no text.
-const isForTheMesh = (command) => atob(command.payload_base64).startsWith("\xff\x00order\xe7");
+export const isForTheMesh = (command) => atob(command.payload_base64).startsWith("\xff\x00order\xe7");
 
 function factsOfCommand(command) {
   return [
@@ -82,18 +82,17 @@ function factsOfPress({ time, query }) {
   return [timeOfDay(time), targets && `to ${targets}`, subject && `about ${subject}`];
 }
 
+export function retryButton(press) {
+  return Object.assign(element("button", "again", "Send it now, unless it went out"), { value: press.key });
+}
+
 function doubtAbout(row) {
   if (isInFlight(row)) {
     return [];
   }
   const cause = row.command ? "The console has lost its record of it" : "The console did not answer";
   const words = `${cause}, so it may or may not have gone out. ${row.refusal ? `The last try was refused: ${row.refusal}` : ""}`;
-  if (!row.press) {
-    return [words];
-  }
-  const button = element("button", "again", "Send it now, unless it went out");
-  button.value = row.press.key;
-  return [words, button];
+  return row.press ? [words, retryButton(row.press)] : [words];
 }
 
 function drawRow(row) {

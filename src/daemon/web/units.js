@@ -1,80 +1,111 @@
-// The table of units. Reading it makes the console ask the field, so it is read only while somebody looks.
+// The page's copy of the table of units. Reading it makes the console ask the field, so it is read only
+// while somebody looks.
 
-import { byId, call, element, factsOf, show, spanOf } from "./page.js";
-import { nameOf } from "./roster.js";
+import { actionIn, actionsOf, kindsOf, standsBy } from "./kinds.js";
+import { call } from "./page.js";
 
-const POLL_MS = 3000;
-const ROWS_SHOWN = 100;
-const BATTERY_LOW_PERCENT = 20;
-const RECEIPT_TONES = { done: "good", delivered: "plain", unknown: "wait", failed: "bad", disputed: "bad" };
+const GAP_IDLE_MS = 3000;
+const REST_PER_WORK = 4; // the node's thread also serves its radio
+const PATIENCE_MS = 30000;
+const LATE_MS = 15000;
+const LOOKS_BACK_PER_TURN = 8;
+const ENTRIES_LOOKED_BACK = 20;
+const LOOK_BACK_GAP_MS = 20000;
+const REPORTS = ["done", "failed", "disputed"];
 
-let units = [];
-let dueAt = 0;
+let units = new Map();
+let zones = new Map();
+let kindsIn = new Map(); // by zone
+let table = null; // when it was asked for, how long that took, and the log's end by then
+let failure = null;
+const earlier = new Map(); // by unit: its own last command, where a later one was not for it
+const reports = new Map(); // by unit: the last that the table has shown
 
-const hasFailed = ({ last_command: last }) => last !== null && RECEIPT_TONES[last.receipt] === "bad";
-const isLow = ({ battery }) => battery !== null && battery < BATTERY_LOW_PERCENT;
-const troubleOf = (unit) => 4 * (unit.heard === false) + 2 * hasFailed(unit) + isLow(unit);
+export const allUnits = () => [...units.values()];
+export const unitWith = (node) => units.get(node);
+export const allZones = () => zones;
+export const membersOf = (zone) => (zones.get(zone) || []).map(unitWith);
+export const tableFailure = () => failure;
+export const tableThrough = () => table?.through;
 
-function heardCell({ heard, heard_age_s: age }) {
-  if (heard === null) {
-    return [element("span", "facts", "asking…")];
+// The wall's clock, since the other one stops while a phone sleeps.
+export const isTableFresh = () =>
+  Boolean(table) && !failure && Math.abs(Date.now() - table.at) < LATE_MS + (2 + REST_PER_WORK) * table.took;
+export const ageNow = (unit, age) => (age === null ? null : age + Math.max(0, Date.now() - unit.askedAt) / 1000);
+
+const isFor = (unit, { verdict, zone, text, receipt }) => !["overridden", "forged", "repeat"].includes(verdict)
+  && (!zone || REPORTS.includes(receipt) || !standsBy(unit, actionIn(text), kindsIn.get(zone)));
+
+// The last command that this unit should obey: null if it has none, and undefined if the page cannot tell.
+export function wantedOf(unit) {
+  const last = unit.last_command;
+  if (!last) {
+    return unit.last_command_known ? null : undefined;
   }
-  const since = age === null ? "" : `${spanOf(Math.ceil(age))} ago`;
-  return [heard ? "yes" : element("span", "state bad", "silent"), element("div", "facts", since)];
-}
-
-function stateCell(unit) {
-  const since = unit.battery_age_s > unit.state_age_s ? `, ${spanOf(Math.ceil(unit.battery_age_s))} ago` : "";
-  const battery = unit.battery === null ? "" : `battery ${unit.battery}%${since}`;
-  const age = unit.state && unit.state_age_s !== null ? `as of ${spanOf(Math.ceil(unit.state_age_s))} ago` : "";
-  return [
-    element("div", "text", unit.state || ""),
-    element("div", "facts", age),
-    element("div", isLow(unit) ? "warning" : "facts", battery),
-  ];
-}
-
-function commandCell({ last_command: last, last_command_known: isKnown }) {
-  if (last === null) {
-    return [element("span", "facts", isKnown ? "none" : "not known")];
+  if (isFor(unit, last)) {
+    return last;
   }
-  const receipt = last.receipt === "unknown" ? "no word" : last.receipt;
-  return [
-    element("div", "payload", last.text),
-    ["applies", "unproven"].includes(last.verdict) ? element("span", `state ${RECEIPT_TONES[last.receipt]}`, receipt)
-      : element("span", "state bad", last.verdict === "unknown" ? "not judged" : last.verdict),
-    element("div", "facts", ...factsOf([last.reason, `index ${last.index}`, `from ${nameOf(last.console)}`])),
-  ];
+  const found = earlier.get(unit.node);
+  return found?.behind === last.index ? found.command : (actionsOf(unit) ? undefined : null);
 }
 
-function unitRow(unit) {
-  const name = [
-    element("div", "text", nameOf(unit.node)),
-    element("div", "facts", ...factsOf([unit.name && `node ${unit.node}`, ...unit.zones])),
-  ];
-  return element("tr", "", ...[name, heardCell(unit), stateCell(unit), commandCell(unit)].map((cell) => element("td", "", ...cell)));
+async function lookBack(unit) {
+  const entries = await call(`v1/log?target=${unit.node}&tail=${ENTRIES_LOOKED_BACK}&stale&record`);
+  const entry = entries.reverse().find((each) => isFor(unit, each));
+  const none = entries.length < ENTRIES_LOOKED_BACK && table.isWhole ? null : undefined;
+  const told = [entry?.receipts?.find(({ target }) => target === unit.node), reports.get(unit.node)]
+    .find((each) => REPORTS.includes(each?.state) && (!each.index || each.index === entry?.index));
+  const command = entry ? { text: entry.text, age_max_s: null, receipt: told?.state, reason: told?.reason } : none;
+  earlier.set(unit.node, { behind: unit.last_command.index, command, at: Date.now() });
 }
 
-export function showUnits() {
-  const wanted = byId("unit-filter").value.trim().toLowerCase();
-  const matches = (unit) => [`node ${unit.node}`, unit.name || "", ...unit.zones.map((zone) => `zone:${zone}`)]
-    .some((word) => word.toLowerCase().includes(wanted));
-  const found = units.filter(matches).sort((one, other) => troubleOf(other) - troubleOf(one));
-  const count = (test, words) => found.some(test) && `${found.filter(test).length} ${words}`;
-  show("unit-rows", ...found.slice(0, ROWS_SHOWN).map(unitRow));
-  show("unit-counts", ...factsOf([
-    `${found.length} of ${units.length} units`,
-    count((unit) => unit.heard === false, "silent"),
-    count(hasFailed, "failed their last command"),
-    count(isLow, "low on battery"),
-    found.length > ROWS_SHOWN && `the first ${ROWS_SHOWN} are shown, troubled ones first`,
-  ]));
+function needsLookBack(unit) {
+  const found = earlier.get(unit.node);
+  const isSettled = found?.command === null || found?.command?.receipt || Date.now() - found?.at < LOOK_BACK_GAP_MS;
+  return unit.last_command && actionsOf(unit) && !isFor(unit, unit.last_command)
+    && !(isSettled && found.behind === unit.last_command.index);
 }
 
-export async function refreshUnits() {
-  if (byId("units").open && !byId("units").hidden && !document.hidden && performance.now() >= dueAt) {
-    dueAt = performance.now() + POLL_MS;
-    units = await call("v1/nodes?stale");
-    showUnits();
+async function read(query) {
+  const askedAt = Date.now();
+  const rows = await call(`v1/nodes?stale${query}`, {}, PATIENCE_MS);
+  for (const { node, last_command: last } of rows.filter((unit) => REPORTS.includes(unit.last_command?.receipt))) {
+    reports.set(node, { index: last.index, state: last.receipt, reason: last.reason });
   }
+  return rows.map((unit) => [unit.node, Object.assign(unit, { askedAt })]);
+}
+
+async function readTable(status) {
+  const at = Date.now();
+  units = new Map(await read(""));
+  table = { at, took: Date.now() - at, through: status.delivered, isWhole: status.first_index === 1 };
+  zones = new Map();
+  for (const unit of units.values()) {
+    unit.zones.forEach((zone) => (zones.get(zone) || zones.set(zone, []).get(zone)).push(unit.node));
+  }
+  kindsIn = new Map([...zones.keys()].map((zone) => [zone, kindsOf(membersOf(zone))]));
+}
+
+export function forgetEarlierCommands() {
+  earlier.clear();
+  reports.clear();
+}
+
+// A large table takes long, so the unit that is being `watched` is also read by itself.
+export async function refreshUnits(status, watched, isBusy) {
+  const gap = isBusy || status.delivered !== table?.through ? 0 : GAP_IDLE_MS;
+  try {
+    if (!isTableFresh() || Date.now() - table.at >= Math.max(gap, (1 + REST_PER_WORK) * table.took)) {
+      await readTable(status);
+    } else if (units.has(watched)) {
+      (await read(`&target=${watched}`)).forEach(([node, unit]) => units.set(node, unit));
+    }
+    failure = null;
+  } catch (error) {
+    failure = error;
+    return;
+  }
+  const lookedAt = ({ node }) => earlier.get(node)?.at || 0;
+  const hidden = allUnits().filter(needsLookBack).sort((one, other) => lookedAt(one) - lookedAt(other));
+  await Promise.allSettled(hidden.slice(0, LOOKS_BACK_PER_TURN).map(lookBack));
 }

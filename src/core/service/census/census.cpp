@@ -1,6 +1,7 @@
 #include "core/service/census/census.h"
 
 #include <cstdlib>
+#include <ranges>
 #include <utility>
 
 #include "core/base/deadline.h"
@@ -67,6 +68,11 @@ void Census::want(Instant now, Stamp mesh_time, bool eager) {
     look(now, mesh_time);
 }
 
+void Census::want_links(Instant now, Stamp mesh_time) {
+    wants_links_ = true;
+    want(now, mesh_time, false);
+}
+
 void Census::fetch_identities(Instant now, Stamp mesh_time) {
     if (mesh_time > latest_.at) {
         join(now, mesh_time, {.at = mesh_time, .caller = host_.config.id, .only_identities = true});
@@ -87,6 +93,7 @@ void Census::hear_state(Stamp mesh_time, NodeId unit, const DatedState& state) {
 
 void Census::look(Instant now, Stamp mesh_time) {
     booted_ = booted_.value_or(now);
+    tally_.fade(now);
     // A caller that was suspended has missed answers, and those that it has are old.
     if (now - std::exchange(awake_at_, now) > result_life * stamp_tick && gathered_) {
         gathered_.reset();
@@ -107,7 +114,16 @@ void Census::look(Instant now, Stamp mesh_time) {
     if (telling_ && round_ && round_->has_answered()) {
         host_.on_told(*std::exchange(telling_, std::nullopt));
     }
+    call_for_links_if_wanted(now, mesh_time);
     call_if_wanted(now, mesh_time);
+}
+
+// States come first, but only once: where a census outlasts the gap between two, they are always wanted.
+void Census::call_for_links_if_wanted(Instant now, Stamp mesh_time) {
+    if (wants_links_ && !gathered_ && table_.finished() > 0 && !is_awaited_ &&
+        !is_anothers_under_way(now, mesh_time) && !gives_way(mesh_time, false) && mesh_time > latest_.at) {
+        join(now, mesh_time, {.at = mesh_time, .caller = host_.config.id, .only_links = true});
+    }
 }
 
 void Census::call_if_wanted(Instant now, Stamp mesh_time) {
@@ -137,7 +153,7 @@ bool Census::is_anothers_under_way(Instant now, Stamp mesh_time) const {
         mesh_time < word_.at + word_life) {
         return true;
     }
-    if (!round_ || latest_.only_identities || table_.finished() >= latest_.at) {
+    if (!round_ || latest_.only_identities || table_.finished() >= latest_.at || links_ended_ >= latest_.at) {
         return false;
     }
     const Duration for_each = round_->is_result_wanted() && latest_.since == 0 ? report_time : answer_time;
@@ -203,6 +219,11 @@ Answers Census::answer_to(const CensusCall& call, bool is_first_answer) {
     }
     if (call.only_identities) {
         return {{host_.config.id, UnitReport{.identity = present->identity}}};
+    }
+    if (call.only_links) {
+        const bool moves = host_.config.role == Role::console;
+        return {{host_.config.id, UnitReport{.identity = present->identity,
+                                             .hellos = moves ? HelloCounts{} : tally_.counts()}}};
     }
     if (!told_ || is_news(*told_, *present)) {
         told_ = std::move(present);
@@ -272,6 +293,10 @@ void Census::finish(Stamp mesh_time, bool is_cut_short) {
         gathered_.reset();
         return;
     }
+    if (latest_.only_links) {
+        finish_links(mesh_time, is_cut_short);
+        return;
+    }
     misses_units_ = !first_call_ && has_newly_silent();
     table_.finish(latest_, first_call_);
     own_finished_ = latest_;
@@ -283,6 +308,40 @@ void Census::finish(Stamp mesh_time, bool is_cut_short) {
     } else if (round_->is_result_wanted() || kept_air_at_) {
         share({latest_, true, std::move(answers), mesh_time - latest_.at});
     }
+}
+
+// It calls nobody silent, and what it shares only frees the air.
+void Census::finish_links(Stamp mesh_time, bool is_cut_short) {
+    const Answers answers = std::exchange(gathered_, std::nullopt).value();
+    wants_links_ = false;
+    links_ended_ = latest_.at;
+    if (is_cut_short) {
+        return;
+    }
+    links_.clear();
+    links_at_ = latest_.at;
+    CensusResult result{.call = latest_, .has_reports = false, .took = mesh_time - latest_.at};
+    for (const auto& [id, report] : answers) {
+        links_[id] = report.value_or(UnitReport{}).hellos;
+        result.answers[id] = std::nullopt;
+    }
+    if (round_->is_result_wanted() || kept_air_at_) {
+        share(std::move(result));
+    }
+}
+
+LinkSurvey Census::links(Stamp mesh_time) const {
+    std::set<NodeId> gone;
+    const auto note_if_gone = [&](NodeId unit) {
+        if (!table_.has_answered(unit)) {
+            gone.insert(unit);
+        }
+    };
+    for (const auto& [unit, counts] : links_) {
+        note_if_gone(unit);
+        std::ranges::for_each(counts.heard | std::views::keys, note_if_gone);
+    }
+    return {wants_links_, age_of(links_at_, mesh_time), map_links(links_, gone)};
 }
 
 void Census::share(CensusResult result) {
@@ -312,6 +371,7 @@ void Census::note(const CensusResult& result) {
         word_ = {result.call, result.posted(), result.answers.empty()};
     }
     if (!result.answers.empty()) {
+        links_ended_ = result.call.only_links ? std::max(links_ended_, result.call.at) : links_ended_;
         gives_way_until_ = result.posted() + stamps_in(random_.between(flood_time, 2 * flood_time));
     }
 }
@@ -323,7 +383,7 @@ void Census::hear_notice(Stamp mesh_time, const Notice& notice) {
         note(*result);
         table_.take(result->call, result->answers, result->has_reports);
         // One that did not reach this console may have been called on the other side of a cut.
-        if (result->answers.contains(host_.config.id)) {
+        if (result->answers.contains(host_.config.id) && !result->call.only_links) {
             table_.finish(result->call);
         }
     }
@@ -353,14 +413,19 @@ Bytes Census::rider(Instant now, Stamp /*mesh_time*/) {
         said_ = said ? encode_rider(*said) : Bytes{};
     }
     said_at_ = now;
+    tally_.count_said();
     return said_;
 }
 
 void Census::on_send_skipped(Instant now) {
+    if (now < said_at_ + stamp_tick) {
+        tally_.take_back_said();
+    }
     must_say_again_ = must_say_again_ || (!said_.empty() && now < said_at_ + stamp_tick);
 }
 
 void Census::hear_rider(Instant now, Stamp mesh_time, NodeId sender, BootId /*boot*/, ByteView bytes) {
+    tally_.count_heard(sender);
     std::optional<CensusPiggyback> heard = bytes.empty() ? std::nullopt : decode_rider(bytes);
     if (!heard || heard->call.at > mesh_time + lead_max || heard->call.at + round_life < mesh_time) {
         return;
@@ -387,21 +452,22 @@ bool Census::still_holds(Stamp called, Stamp mesh_time) const {
            (called == word_.call.at && mesh_time - word_.at <= life_after_end);
 }
 
+std::optional<Duration> Census::age_of(Stamp then, Stamp mesh_time) const {
+    const Duration age = std::max<Stamp>(mesh_time - then, 0) * stamp_tick * host_.config.radio.slowdown;
+    return then > 0 ? std::optional{age} : std::nullopt;
+}
+
 UnitStatus Census::status_of(NodeId unit, Stamp mesh_time) const {
     const auto found = table_.rows().find(unit);
     const CensusTable::Row row = found != table_.rows().end() ? found->second : CensusTable::Row{};
-    const auto age_of = [&](Stamp then) {
-        const Duration age = std::max<Stamp>(mesh_time - then, 0) * stamp_tick * host_.config.radio.slowdown;
-        return then > 0 ? std::optional{age} : std::nullopt;
-    };
-    UnitStatus status{.heard_age = age_of(row.heard),
+    UnitStatus status{.heard_age = age_of(row.heard, mesh_time),
                       .state = row.report.state,
-                      .state_age = age_of(row.reported),
-                      .battery_age = age_of(row.reported)};
+                      .state_age = age_of(row.reported, mesh_time),
+                      .battery_age = age_of(row.reported, mesh_time)};
     if (const auto newer = receipted_.find(unit);
         newer != receipted_.end() && newer->second.at >= row.reported) {
         status.state.text = newer->second.text;
-        status.state_age = age_of(std::max(newer->second.at - state_delay_step, Stamp{1}));
+        status.state_age = age_of(std::max(newer->second.at - state_delay_step, Stamp{1}), mesh_time);
     }
     if (const Stamp latest = std::max(row.heard, table_.finished());
         latest > 0 && still_holds(latest, mesh_time) && (latest != cut_short_ || table_.has_answered(unit))) {

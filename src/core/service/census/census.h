@@ -4,6 +4,7 @@
 
 #include "core/service/census/census_round.h"
 #include "core/service/census/census_table.h"
+#include "core/service/census/link_map.h"
 #include "core/transport/transport.h"
 
 namespace emberline {
@@ -31,6 +32,8 @@ public:
     // Calls a census as soon as the air is free of others, unless the last one is recent.
     void want(Instant now, Stamp mesh_time, bool eager);
     [[nodiscard]] bool is_wanted() const { return wanted_since_.has_value(); }
+    // Calls a census of links as soon as the air is free of others, and the table has had one.
+    void want_links(Instant now, Stamp mesh_time);
     // Calls one that any other may end.
     void fetch_identities(Instant now, Stamp mesh_time);
     [[nodiscard]] bool is_under_way(Instant now, Stamp mesh_time) const;
@@ -51,6 +54,7 @@ public:
     void forget_reports() { table_.forget_reports(); }
     // All but its last command.
     [[nodiscard]] UnitStatus status_of(NodeId unit, Stamp mesh_time) const;
+    [[nodiscard]] LinkSurvey links(Stamp mesh_time) const;
 
 private:
     // The last that a caller, this console or another, has said of its census.
@@ -61,6 +65,7 @@ private:
     };
 
     void call_if_wanted(Instant now, Stamp mesh_time);
+    void call_for_links_if_wanted(Instant now, Stamp mesh_time);
     void join(Instant now, Stamp mesh_time, const CensusCall& call);
     [[nodiscard]] Answers answer_to(const CensusCall& call, bool is_first_answer);
     void drop_replaced(Answers& answers) const;
@@ -74,6 +79,8 @@ private:
     [[nodiscard]] bool has_newly_silent() const;
     void keep_the_air(Instant now, Stamp mesh_time);
     void finish(Stamp mesh_time, bool is_cut_short);
+    void finish_links(Stamp mesh_time, bool is_cut_short);
+    [[nodiscard]] std::optional<Duration> age_of(Stamp then, Stamp mesh_time) const;
     void share(CensusResult result);
     void note(const CensusResult& result);
     [[nodiscard]] std::size_t nodes() const;
@@ -108,6 +115,12 @@ private:
     std::optional<Stamp> kept_air_at_;  // when it last said that it was gathering those
     Word word_;
     Stamp gives_way_until_ = 0;
+
+    HelloTally tally_;
+    bool wants_links_ = false;
+    LinkReports links_;
+    Stamp links_at_ = 0;
+    Stamp links_ended_ = 0;  // the last call for links that is over, at any console
 };
 
 }  // namespace emberline

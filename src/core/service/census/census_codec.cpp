@@ -17,21 +17,73 @@ constexpr unsigned index_order = 11;
 constexpr unsigned battery_bits = 7;
 constexpr unsigned serial_bits = 8;
 constexpr unsigned gap_order_bits = 4;
+constexpr unsigned kind_bits = 2;
+constexpr unsigned hellos_order = 4;
+
+enum class CallKind : std::uint8_t { all_reports, changed_reports, identities, links };
+
+CallKind kind_of(const CensusCall& call) {
+    if (call.only_identities || call.only_links) {
+        return call.only_links ? CallKind::links : CallKind::identities;
+    }
+    return call.since > 0 ? CallKind::changed_reports : CallKind::all_reports;
+}
 
 void write_call(BitWriter& out, const CensusCall& call) {
     out.number(static_cast<std::uint64_t>(call.at), stamp_order);
     out.bits(static_cast<std::uint64_t>(call.caller), node_bits);
-    out.flag(call.since > 0);
-    if (call.since > 0) {
+    out.bits(static_cast<std::uint64_t>(kind_of(call)), kind_bits);
+    if (kind_of(call) == CallKind::changed_reports) {
         out.number(static_cast<std::uint64_t>(call.at - call.since), since_order);
     }
-    out.flag(call.only_identities);
 }
 
 CensusCall read_call(BitReader& in) {
     const std::uint64_t at = in.number_up_to(stamp_max, stamp_order);
-    return {static_cast<Stamp>(at), static_cast<NodeId>(in.bits(node_bits)),
-            static_cast<Stamp>(in.flag() ? at - in.number_up_to(at, since_order) : 0), in.flag()};
+    const auto caller = static_cast<NodeId>(in.bits(node_bits));
+    const auto kind = static_cast<CallKind>(in.bits(kind_bits));
+    return {static_cast<Stamp>(at), caller,
+            static_cast<Stamp>(kind == CallKind::changed_reports ? at - in.number_up_to(at, since_order) : 0),
+            kind == CallKind::identities, kind == CallKind::links};
+}
+
+// Ids go as the gaps between them, in a code that suits the mean gap. A whole mesh takes a bit for each.
+template <typename Value>
+unsigned gap_order_of(const std::map<NodeId, Value>& by_id) {
+    const std::size_t gap =
+        by_id.empty() ? 0 : static_cast<std::size_t>(by_id.rbegin()->first) / by_id.size();
+    return static_cast<unsigned>(std::bit_width(gap / 2));
+}
+
+std::uint64_t read_next_id(BitReader& in, std::uint64_t last, unsigned order) {
+    return last + (last < units_max ? in.number_up_to(units_max - last - 1, order) + 1 : in.fail());
+}
+
+void write_hellos(BitWriter& out, const HelloCounts& hellos) {
+    const unsigned order = gap_order_of(hellos.heard);
+    out.number(hellos.said, hellos_order);
+    out.number(hellos.heard.size(), count_order);
+    out.bits(order, gap_order_bits);
+    std::uint64_t last = 0;
+    for (const auto& [id, count] : hellos.heard) {
+        out.number(static_cast<std::uint64_t>(id) - last - 1, order);
+        out.number(count, hellos_order);
+        last = static_cast<std::uint64_t>(id);
+    }
+}
+
+HelloCounts read_hellos(BitReader& in) {
+    const auto read_count = [&] {
+        return static_cast<std::uint8_t>(in.number_up_to(tallied_hellos_max, hellos_order));
+    };
+    HelloCounts hellos{.said = read_count()};
+    std::uint64_t left = in.number_up_to(tallied_neighbours_max, count_order);
+    const auto order = static_cast<unsigned>(in.bits(gap_order_bits));
+    for (std::uint64_t id = 0; left > 0 && in.ok(); --left) {
+        id = read_next_id(in, id, order);
+        hellos.heard[static_cast<NodeId>(id)] = read_count();
+    }
+    return hellos;
 }
 
 // Units mostly say the same few words, so a list spells each out once.
@@ -54,10 +106,14 @@ std::string read_text(BitReader& in, Texts& spelled) {
     return spelled[place];
 }
 
-void write_report(BitWriter& out, const UnitReport& report, Texts& spelled) {
+void write_report(BitWriter& out, const CensusCall& call, const UnitReport& report, Texts& spelled) {
     out.flag(report.identity.has_value());
     if (report.identity) {
         write_identity(out, *report.identity);
+    }
+    if (call.only_links) {
+        write_hellos(out, report.hellos);
+        return;
     }
     out.flag(report.state.battery_percent.has_value());
     if (report.state.battery_percent) {
@@ -78,10 +134,14 @@ void write_report(BitWriter& out, const UnitReport& report, Texts& spelled) {
     }
 }
 
-UnitReport read_report(BitReader& in, Texts& spelled) {
+UnitReport read_report(BitReader& in, const CensusCall& call, Texts& spelled) {
     UnitReport report;
     if (in.flag()) {
         report.identity = read_identity(in);
+    }
+    if (call.only_links) {
+        report.hellos = read_hellos(in);
+        return report;
     }
     if (in.flag()) {
         const std::uint64_t percent = in.bits(battery_bits);
@@ -101,14 +161,12 @@ UnitReport read_report(BitReader& in, Texts& spelled) {
     return report;
 }
 
-// Ids go as the gaps between them, in a code that suits the mean gap. A whole mesh takes a bit for each.
-void write_answers(BitWriter& out, const Answers& answers) {
+void write_answers(BitWriter& out, const CensusCall& call, const Answers& answers) {
     out.number(answers.size(), count_order);
     if (answers.empty()) {
         return;
     }
-    const std::size_t gap = static_cast<std::size_t>(answers.rbegin()->first) / answers.size();
-    const auto order = static_cast<unsigned>(std::bit_width(gap / 2));
+    const unsigned order = gap_order_of(answers);
     const bool has_reports =
         std::ranges::any_of(answers, [](const auto& one) { return one.second.has_value(); });
     out.bits(order, gap_order_bits);
@@ -122,21 +180,21 @@ void write_answers(BitWriter& out, const Answers& answers) {
             out.flag(report.has_value());
         }
         if (report) {
-            write_report(out, *report, spelled);
+            write_report(out, call, *report, spelled);
         }
     }
 }
 
-Answers read_answers(BitReader& in) {
+Answers read_answers(BitReader& in, const CensusCall& call) {
     Answers answers;
     Texts spelled;
     std::uint64_t left = in.number_up_to(units_max, count_order);
     const auto order = static_cast<unsigned>(left > 0 ? in.bits(gap_order_bits) : 0);
     const bool has_reports = left > 0 && in.flag();
     for (std::uint64_t id = 0; left > 0 && in.ok(); --left) {
-        id += id < units_max ? in.number_up_to(units_max - id - 1, order) + 1 : in.fail();
+        id = read_next_id(in, id, order);
         answers[static_cast<NodeId>(id)] =
-            has_reports && in.flag() ? std::optional{read_report(in, spelled)} : std::nullopt;
+            has_reports && in.flag() ? std::optional{read_report(in, call, spelled)} : std::nullopt;
     }
     return answers;
 }
@@ -153,7 +211,7 @@ Bytes encode_rider(const CensusPiggyback& rider) {
     out.flag(rider.has_more);
     out.bits(static_cast<std::uint64_t>(rider.parent), node_bits);
     out.bits(rider.serial, serial_bits);
-    write_answers(out, rider.answers);
+    write_answers(out, rider.call, rider.answers);
     out.number(rider.acknowledgements.size());
     for (const auto& [sender, serial] : rider.acknowledgements) {
         out.bits(static_cast<std::uint64_t>(sender), node_bits);
@@ -164,7 +222,8 @@ Bytes encode_rider(const CensusPiggyback& rider) {
 
 std::optional<CensusPiggyback> decode_rider(ByteView bytes) {
     BitReader in{bytes};
-    CensusPiggyback rider{.call = read_call(in),
+    const CensusCall call = read_call(in);
+    CensusPiggyback rider{.call = call,
                           .place = {static_cast<int>(in.number_up_to(census_level_max)),
                                     static_cast<int>(in.number_up_to(census_level_max, level_order))},
                           .forwarder = in.flag(),
@@ -172,7 +231,7 @@ std::optional<CensusPiggyback> decode_rider(ByteView bytes) {
                           .has_more = in.flag(),
                           .parent = static_cast<NodeId>(in.bits(node_bits)),
                           .serial = static_cast<std::uint8_t>(in.bits(serial_bits)),
-                          .answers = read_answers(in)};
+                          .answers = read_answers(in, call)};
     for (std::uint64_t left = in.number_up_to(census_acknowledgements_max); left > 0; --left) {
         const auto sender = static_cast<NodeId>(in.bits(node_bits));
         rider.acknowledgements[sender] = static_cast<std::uint8_t>(in.bits(serial_bits));
@@ -184,13 +243,14 @@ Notice census_notice(const CensusResult& result) {
     BitWriter out;
     write_call(out, result.call);
     out.flag(result.has_reports);
-    write_answers(out, result.answers);
+    write_answers(out, result.call, result.answers);
     return {result_key, static_cast<std::uint64_t>(result.posted()), std::move(out).take()};
 }
 
 std::optional<CensusResult> read_census_notice(const Notice& notice) {
     BitReader in{notice.body};
-    CensusResult result{read_call(in), in.flag(), read_answers(in)};
+    const CensusCall call = read_call(in);
+    CensusResult result{call, in.flag(), read_answers(in, call)};
     const bool is_sound = in.ok() && in.rest().empty() && notice.key == result_key &&
                           notice.version >= static_cast<std::uint64_t>(result.call.at) &&
                           notice.version <= stamp_max;

@@ -5,6 +5,7 @@
 
 #include "core/base/bits.h"
 #include "core/replica/gossip_store.h"
+#include "core/service/census/hello_tally.h"
 #include "core/service/census/unit_status.h"
 #include "core/service/receipt/target_receipt.h"
 #include "core/service/roster/unit_identity.h"
@@ -17,6 +18,7 @@ struct CensusCall {
     NodeId caller{};
     Stamp since = 0;  // the caller has all reports as they stood at the call of this time; 0 if it has none
     bool only_identities = false;  // nobody looks at the table, which stays as it is
+    bool only_links = false;       // a report has an identity and `hellos`
     auto operator<=>(const CensusCall&) const = default;
 };
 
@@ -27,6 +29,7 @@ struct UnitReport {
     std::string reason;
     LogMark mark{};                        // at `index`
     std::optional<UnitIdentity> identity;  // a shared result has no room for these
+    HelloCounts hellos;
     bool operator==(const UnitReport&) const = default;
 };
 

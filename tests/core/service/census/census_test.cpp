@@ -60,7 +60,9 @@ public:
 
 RC_GTEST_PROP(CensusCodec, EveryFieldComesBack, (std::uint64_t seed)) {
     Random random{Seed{seed}};
-    CensusPiggyback rider{.call = {90'000, console, random.chance(0.5) ? 0 : 80'000, random.chance(0.5)},
+    const std::array<CensusCall, 3> calls{
+        {{90'000, console}, {90'000, console, 80'000}, {90'000, console, 0, true}}};
+    CensusPiggyback rider{.call = calls.at(random.below(calls.size())),
                           .place = {2, census_level_max},
                           .forwarder = random.chance(0.5),
                           .wants_result = random.chance(0.5),
@@ -79,6 +81,39 @@ RC_GTEST_PROP(CensusCodec, EveryFieldComesBack, (std::uint64_t seed)) {
     RC_ASSERT(decode_rider(encode_rider(rider)) == rider);
     const CensusResult result{rider.call, true, rider.answers, static_cast<Stamp>(random.below(9000))};
     RC_ASSERT(read_census_notice(census_notice(result)) == result);
+}
+
+RC_GTEST_PROP(CensusCodec, AnyReportOfLinksComesBackAndFitsAHello, (std::uint64_t seed)) {
+    Random random{Seed{seed}};
+    UnitReport report{.identity = {{3, InstallationNonce{65535}}}, .hellos = {.said = tallied_hellos_max}};
+    for (std::uint64_t left = random.below(tallied_neighbours_max + 1); left > 0; --left) {
+        report.hellos.heard[static_cast<NodeId>(1 + random.below(units_max))] =
+            static_cast<std::uint8_t>(random.below(tallied_hellos_max + 1));
+    }
+    const CensusPiggyback rider{.call = {.at = 90'000, .caller = console, .only_links = true},
+                                .answers = {{gate, report}}};
+    RC_ASSERT(decode_rider(encode_rider(rider)) == rider);
+    RC_ASSERT(encode_rider(rider).size() <= std::size_t{100});
+}
+
+TEST(LinkMap, AWeakLinkAConsoleOrASilentUnitIsNoSecondWay) {
+    const auto id = [](int number) { return static_cast<NodeId>(number); };
+    // A ring of 2, 3, 4 and 5, with console 1 in its middle. 5 and 2 barely hear each other.
+    LinkReports reports{{console, {}},
+                        {id(2), {10, {{console, 30}, {id(3), 7}, {id(5), 3}}}},
+                        {id(3), {10, {{id(2), 1}, {id(4), 7}}}},
+                        {id(4), {10, {{id(3), 7}, {id(5), 7}}}},
+                        {id(5), {10, {{console, 30}, {id(4), 7}, {id(2), 1}}}}};
+    using testing::ElementsAre;
+    using testing::Pair;
+    EXPECT_THAT(map_links(reports, {}).weak, ElementsAre(Pair(id(2), id(5))));
+    EXPECT_THAT(map_links(reports, {}).single_points, ElementsAre(Pair(id(3), 1), Pair(id(4), 1)));
+    EXPECT_THAT(map_links(reports, {id(3)}).apart, ElementsAre(id(2)));
+
+    reports[id(2)].heard[gate] = reports[id(5)].heard[gate] = 1;
+    EXPECT_THAT(map_links(reports, {}).single_points, testing::IsEmpty())
+        << "only the gate's answer was lost";
+    EXPECT_EQ(map_links(reports, {gate}).single_points.size(), 2U);
 }
 
 TEST(Census, AUnitReportsOnlyWhatItsCallerLacks) {

@@ -32,6 +32,9 @@ struct SeparatingPair {
 // Of the piece that holds `member`.
 [[nodiscard]] PieceShape measure_piece(std::size_t vertices, std::span<const GraphEdge> edges,
                                        std::size_t member);
+// Only its `cuts_off`, which is much quicker.
+[[nodiscard]] std::vector<std::size_t> count_cut_off(std::size_t vertices, std::span<const GraphEdge> edges,
+                                                     std::size_t member);
 // Of that piece, worst first. A pair that shares a vertex with a worse one is left out.
 [[nodiscard]] std::vector<SeparatingPair> find_separating_pairs(std::size_t vertices,
                                                                 std::span<const GraphEdge> edges,

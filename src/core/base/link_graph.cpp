@@ -1,4 +1,4 @@
-#include "field/link_graph.h"
+#include "core/base/link_graph.h"
 
 #include <algorithm>
 #include <boost/graph/adjacency_list.hpp>
@@ -135,6 +135,12 @@ PieceShape measure_piece(std::size_t vertices, std::span<const GraphEdge> edges,
     const Graph graph{edges.begin(), edges.end(), vertices};
     const Numbers piece = piece_of(graph, member);
     return {diameter_of(graph, piece), cut_off_counts(graph, piece)};
+}
+
+std::vector<std::size_t> count_cut_off(std::size_t vertices, std::span<const GraphEdge> edges,
+                                       std::size_t member) {
+    const Graph graph{edges.begin(), edges.end(), vertices};
+    return cut_off_counts(graph, piece_of(graph, member));
 }
 
 std::vector<SeparatingPair> find_separating_pairs(std::size_t vertices, std::span<const GraphEdge> edges,

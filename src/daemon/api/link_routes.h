@@ -1,0 +1,11 @@
+#pragma once
+
+#include "daemon/host/node_host.h"
+#include "daemon/http/exchange.h"
+
+namespace emberline {
+
+// /v1/links. A POST also calls a census of links.
+void answer_links(NodeHost& host, const HttpRequest& request, const ExchangePointer& exchange);
+
+}  // namespace emberline

@@ -1,0 +1,31 @@
+// The questions that come before a command which may be a slip.
+
+import { actionIn, actionsOf, actionsWith, countOf, kindsOf, standsBy } from "./kinds.js";
+import { byId, capital, element, show } from "./page.js";
+
+export function ask(question, yes) {
+  const dialog = byId("asking");
+  show("question", ...question);
+  show("yes", yes);
+  dialog.showModal();
+  return new Promise((answer) => {
+    byId("yes").onclick = () => answer(true);
+    byId("no").onclick = dialog.oncancel = () => answer(false);
+  }).finally(() => dialog.close());
+}
+
+// `units` are its targets, as far as the page knows them.
+export async function isMeant(text, units, zone) {
+  const action = actionIn(text);
+  const actions = actionsWith(action);
+  if (action === actions?.unsafe) {
+    const kinds = kindsOf(units);
+    const acting = units.filter((unit) => !zone || !standsBy(unit, action, kinds));
+    const isMany = acting.length > 1 || (zone && units.length === 0);
+    const whom = units.length > 0 ? countOf(acting) : "every unit";
+    return !isMany || ask([`${capital(action)} ${whom}`, ...(zone ? [" in ", element("bdi", "", zone)] : []), "?"], capital(action));
+  }
+  const usual = new Set(units.map(actionsOf).filter(Boolean).flatMap(Object.values));
+  return usual.size === 0 || usual.has(action)
+    || ask(["“", element("bdi", "", text), `” is not ${[...usual].map((word) => `“${word}”`).join(" or ")}. Send it all the same?`], "Send");
+}

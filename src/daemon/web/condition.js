@@ -1,0 +1,46 @@
+// How a unit stands, in a word and a tone. Only one that is heard, and has done what is wanted, is good.
+
+import { actionIn, actionsOf, actionsWith, hasPosition, positionOf, takes } from "./kinds.js";
+import { wantedOf } from "./units.js";
+
+const BATTERY_LOW_PERCENT = 20;
+export const TONES = ["bad", "wait", "plain", "good"]; // gravest first
+
+export const isLow = ({ battery }) => battery !== null && battery < BATTERY_LOW_PERCENT;
+
+// `phrase` follows the unit's name, and `sign` stands for it on the map.
+const condition = (tone, sign, word, phrase) => ({ tone, sign, word, phrase });
+const SILENT = condition("bad", "✕", "silent", "is silent");
+const FAILED = condition("bad", "!", "failed", "has failed");
+const DISPUTED = condition("bad", "!", "two units", "shares its id with another unit");
+const LOST = condition("wait", "?", "position unknown", "does not know its position");
+const ASTRAY = condition("bad", "!", "not as wanted", "is not as wanted");
+const AWAITED = condition("wait", "…", "not done yet", "has not reported done");
+const UNTOLD = condition("wait", "?", "outcome unknown", "may not have obeyed");
+const LOW = condition("wait", "!", "low battery", "is low on battery");
+const MUTE = condition("wait", "?", "no state", "reports no state");
+const IN_DOUBT = condition("wait", "?", "wanted unknown", "may have a command");
+const UNCHECKED = condition("plain", "?", "not checked", "");
+const SOUND = condition("good", "", "", "");
+
+export function conditionOf(unit, isCurrent) {
+  const wanted = wantedOf(unit);
+  const action = wanted && actionIn(wanted.text);
+  const position = positionOf(unit);
+  const isOpposite = position !== action && takes(actionsWith(action), position);
+  const cases = [
+    [unit.heard === false, SILENT],
+    [wanted?.receipt === "failed", FAILED],
+    [wanted?.receipt === "disputed", DISPUTED],
+    [wanted?.receipt && wanted.receipt !== "done", AWAITED],
+    [isOpposite, ASTRAY],
+    [wanted && !wanted.receipt && position !== action, UNTOLD], // an earlier command, whose receipt is elsewhere
+    [position === "unknown" && hasPosition(unit), LOST],
+    [isLow(unit), LOW],
+    [actionsOf(unit) && wanted === undefined, IN_DOUBT],
+    [unit.heard === null || !isCurrent || (hasPosition(unit) && unit.state_age_s === null), UNCHECKED],
+    [hasPosition(unit) && !unit.state && wanted?.receipt !== "done", MUTE],
+    [true, SOUND],
+  ];
+  return cases.find(([holds]) => holds)[1];
+}

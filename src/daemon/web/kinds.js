@@ -1,0 +1,57 @@
+// What the usual kinds of unit can be told, in the words that `emberline act` reads.
+
+const BARRIER = { safe: "close", unsafe: "open" };
+const ALARM = { safe: "stop", unsafe: "sound" };
+const KINDS = new Map([["gate", BARRIER], ["barrier", BARRIER], ["door", BARRIER], ["siren", ALARM], ["horn", ALARM]]);
+const STATE_WORDS = new Map([["close", "closed"], ["stop", "stopped"], ["sound", "sounded"]]);
+const STATE_ACTIONS = new Map([...STATE_WORDS].map(([action, word]) => [word, action]));
+
+export const takes = (actions, action) => Boolean(actions) && Object.values(actions).includes(action);
+export const actionsWith = (action) => [BARRIER, ALARM].find((actions) => takes(actions, action));
+
+// `emberline act` reports the last action as the state.
+export const wordFor = (state) => STATE_WORDS.get(state) || state;
+
+// The action that its state stands for. A unit with several topics names each, as in "gate close, light on".
+export function positionOf({ state }) {
+  const topics = (state || "").toLowerCase().split(", ").map((part) => part.split(" "));
+  const word = topics.find(([topic]) => KINDS.has(topic))?.[1] || state?.toLowerCase();
+  return STATE_ACTIONS.get(word) || word;
+}
+
+// By the roster, or else by the state that it reports. Nothing if neither tells.
+export const actionsOf = (unit) => KINDS.get(unit.kind) || actionsWith(positionOf(unit));
+
+// A siren's action is an event, and leaves no state.
+export const hasPosition = (unit) => actionsOf(unit) === BARRIER;
+
+// "safe", "unsafe", or nothing if its state is neither.
+export const sideOf = (unit) => Object.entries(actionsOf(unit) || {}).find(([, action]) => action === positionOf(unit))?.[0];
+
+// The action that a command begins with, after its topic if it has one.
+export function actionIn(text) {
+  try {
+    return JSON.parse(text).action.toLowerCase();
+  } catch {
+    const [first, second] = text.trim().toLowerCase().split(/[\s:]+/).map((word) => word.replace(/[.,;!]+$/, ""));
+    return KINDS.has(first) && second ? second : first;
+  }
+}
+
+export const kindsOf = (units) => new Set(units.map(({ kind }) => KINDS.get(kind)));
+
+// A zone's command is for some of its members. A gate leaves "sound" alone, and so does a plain relay, if
+// the roster tells those from sirens.
+export function standsBy(unit, action, kindsInZone) {
+  const actions = actionsWith(action);
+  if (!actions || actionsOf(unit)) {
+    return Boolean(actions) && actionsOf(unit) !== actions;
+  }
+  return !unit.kind && !unit.state && Boolean(kindsInZone?.has(actions));
+}
+
+// Such as "9 gates".
+export function countOf(units) {
+  const noun = units.every(({ kind }) => KINDS.has(kind) && kind === units[0].kind) && units[0]?.kind || "unit";
+  return `${units.length} ${noun}${units.length === 1 ? "" : "s"}`;
+}

@@ -1,0 +1,89 @@
+// What has come of a command, in the five words that a crew needs, or "unknown".
+
+import { actionIn, countOf, kindsOf, standsBy } from "./kinds.js";
+import { element, factsOf, timeOfDay } from "./page.js";
+import { addressOf, nameOf } from "./roster.js";
+import { allRows, isInFlight, keepRows } from "./rows.js";
+import { UNDER_WAY, isForTheMesh, retryButton } from "./sent.js";
+import { unitWith } from "./units.js";
+
+const NAMES_SHOWN = 3;
+const TONES = { sending: "wait", sent: "wait", done: "good", failed: "bad", "not sent": "bad", unknown: "bad" };
+const NOT_SENT = {
+  expired: "It could not go out in time, and will not.",
+  cancelled: "An urgent command called it off.",
+  unsent: "This console will not send it.",
+};
+
+function namesOf(receipts) {
+  const names = receipts.slice(0, NAMES_SHOWN).map(({ target, name, reason }) => `${name || nameOf(target)}${reason ? ` (${reason})` : ""}`);
+  return names.join(", ") + (receipts.length > NAMES_SHOWN ? ` and ${receipts.length - NAMES_SHOWN} more` : "");
+}
+
+function outcomeOfAccepted({ command, isLost }) {
+  const action = actionIn(command.text);
+  const unitOf = ({ target }) => unitWith(target) || { kind: "?" };
+  const kinds = kindsOf(command.receipts.map(unitOf));
+  const isOpen = ({ state }) => ["unknown", "delivered"].includes(state);
+  const acting = command.receipts.filter((each) => !(command.zone && isOpen(each) && standsBy(unitOf(each), action, kinds)));
+  const having = (state) => acting.filter((receipt) => receipt.state === state);
+  const words = [
+    acting.length > 1 || command.zone ? `${having("done").length} of ${countOf(acting.map(unitOf))} done.` : "",
+    ...[["failed", "Failed at"], ["cancelled", "Called off at"], ["disputed", "Two units answer as"],
+      ["delivered", "No report yet from"], ["unknown", "No word from"]]
+      .map(([state, lead]) => having(state).length > 0 && `${lead} ${namesOf(having(state))}.`),
+  ].filter(Boolean).join(" ");
+  const isDone = acting.length > 0 && having("done").length === acting.length;
+  const cases = [
+    [["overridden", "forged"].includes(command.verdict), "failed", `No unit acts on it: it is ${command.verdict}.`],
+    [having("failed").length + having("cancelled").length > 0, "failed", words],
+    [having("disputed").length > 0, "unknown", words],
+    [command.confirmed || isDone, "done", words],
+    [acting.length === 0, "sent", "It names no unit that will report."],
+    [isLost, "unknown", "It was sent, but the console has lost its record of it."],
+    [true, "sent", words],
+  ];
+  return cases.find(([holds]) => holds).slice(1);
+}
+
+// The word, and a sentence to go with it.
+export function outcomeOf(row, answers) {
+  const state = row.command?.state;
+  if (state === "accepted") {
+    return outcomeOfAccepted(row);
+  }
+  if (state in NOT_SENT) {
+    return ["not sent", NOT_SENT[state]];
+  }
+  return isInFlight(row) || (UNDER_WAY.includes(state) && !row.isLost && answers)
+    ? ["sending", ""] : ["unknown", "It may or may not have gone out."];
+}
+
+export const crewRows = () => allRows().filter(({ command }) => !command || !isForTheMesh(command));
+
+// No unit's row tells of these, so they stand until somebody has seen them.
+export const isUnseenLoss = (row, word) => row.seenAs !== word && (["not sent", "unknown"].includes(word)
+  || (word === "failed" && !row.command.receipts.some(({ state }) => state === "failed")));
+
+const keyOf = ({ command, press }) => String(press?.key ?? command.ticket);
+
+export function markSeen(key) {
+  allRows().filter((row) => keyOf(row) === key).forEach((row) => Object.assign(row, { seenAs: outcomeOf(row, true)[0] }));
+  keepRows();
+}
+
+export function drawOutcome(row, answers) {
+  const { command, press } = row;
+  const [word, why] = outcomeOf(row, answers);
+  const typed = new URLSearchParams(press?.query).get("targets");
+  const address = command ? addressOf(command, command.receipts.map(({ target }) => target))
+    : [typed && `to ${/^\d+$/.test(typed) ? nameOf(Number(typed)) : typed}`];
+  const seen = Object.assign(element("button", "seen quiet", "Dismiss"), { value: keyOf(row) });
+  const mayRetry = word === "unknown" && press && (!command || (row.isLost && command.state !== "accepted"));
+  return element("li", "",
+    element("div", "what", element("bdi", "payload", (command || press).text), " ",
+      element("span", "facts", ...factsOf([...address, timeOfDay(command?.time || press?.time)]))),
+    element("span", `state ${word === "sent" && command.receipts.length === 0 ? "plain" : TONES[word]}`, word),
+    element("div", "detail", why, row.refusal ? ` The last try was refused: ${row.refusal}` : ""),
+    element("div", "reason", mayRetry ? retryButton(press) : "", isUnseenLoss(row, word) && answers ? seen : ""));
+}
