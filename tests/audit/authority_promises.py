@@ -4,7 +4,7 @@ from itertools import pairwise
 
 from .history import History, by_time, grouped, precedes
 from .log_promises import Findings, unless
-from .record import Event
+from .record import Event, size_on_air
 from .revoker import UNFINISHED
 
 SURELY_SIGNED_BYTES = 130  # "About 150", less a subject, a condition and an expiry.
@@ -43,7 +43,8 @@ def proofs_reach_their_targets(history: History) -> Findings:
         if history.may_lack_mac(event, entry):
             continue
         required = history.commands.get(entry["command"], {}).get("require_proof")
-        signed = required or entry["zone"] or not SURELY_SIGNED_BYTES < entry["size"] <= ONE_FRAME_BYTES_MAX
+        is_short, is_long = size_on_air(entry) <= SURELY_SIGNED_BYTES, entry["size"] > ONE_FRAME_BYTES_MAX
+        signed = required or entry["zone"] or is_short or is_long
         if signed or node in entry["targets"] or entry["proof"] == "signature":
             yield unless(entry["authenticated"], f"node {node} did not authenticate {entry}")
         elif entry["proof"] == "none" or node != entry["console"]:

@@ -4,7 +4,7 @@ from itertools import pairwise
 from typing import Iterator
 
 from .history import CLOCK_SKEW_S, History, by_time, grouped, precedes
-from .record import Event
+from .record import Event, size_on_air
 
 Findings = Iterator[str | None]
 
@@ -44,7 +44,7 @@ def packed_commands_stay_apart(history: History) -> Findings:
     for pack, entries in packs.items():
         if len(entries) > 1:
             apart = all(len({entry[field] for entry in entries}) == len(entries) for field in ("command", "hash"))
-            fits = sum(entry["size"] for entry in entries) <= PACK_BYTES_MAX
+            fits = sum(map(size_on_air, entries)) <= PACK_BYTES_MAX
             yield unless(apart and fits, f"stamp and console {pack} are those of {entries}")
 
 

@@ -25,6 +25,7 @@ MOVERS = 3  # among so many relays.
 SUBJECTS = ("sector-1", "sector-2")
 UNIT_OFFER_SHARE = 0.1  # Of the rate, for zones and for hand-offs each.
 ROAMING_SHARE = 0.25
+WORDS = "close the north gate and sound siren 4 for sector 7 by order of the division".split()
 
 
 @dataclass(frozen=True)
@@ -39,6 +40,9 @@ class Settings:
 
     def chance(self, purpose: str) -> random.Random:
         return random.Random(f"{self.seed}/{purpose}")
+
+    def has_dictionary(self) -> bool:
+        return self.seed % 2 == 0
 
     def node_ids(self) -> list[int]:
         return list(range(1, self.nodes + 1))
@@ -213,7 +217,24 @@ def process_faults(settings: Settings, voters: list[int]) -> Iterator[Fault]:
 
 def offers(settings: Settings) -> list[Offer]:
     streams = (plain_offers, zone_offers, hand_offs, stolen_offers, roaming_offers)
-    return sorted((offer for stream in streams for offer in stream(settings)), key=lambda offer: offer.at_s)
+    drawn = sorted((offer for stream in streams for offer in stream(settings)), key=lambda offer: offer.at_s)
+    chance = settings.chance("words")
+    return [in_words(chance, offer) if settings.has_dictionary() else offer for offer in drawn]
+
+
+def prose(chance: random.Random, size: int) -> bytes:
+    return " ".join(chance.choices(WORDS, k=size)).encode()[:size]
+
+
+def in_words(chance: random.Random, offer: Offer) -> Offer:
+    """All, some or none of its bytes become words, so that it compresses by any amount."""
+    kept = max(len(offer.name) + 1, chance.choice([0, 0, chance.randint(0, len(offer.payload)), len(offer.payload)]))
+    return replace(offer, payload=offer.payload[:kept] + prose(chance, len(offer.payload) - kept))
+
+
+def write_samples(settings: Settings, path: Path) -> None:
+    chance = settings.chance("samples")
+    path.write_bytes(b"\n".join(prose(chance, 150) for _ in range(40)))
 
 
 def moments(chance: random.Random, settings: Settings, share: float = UNIT_OFFER_SHARE) -> Iterator[tuple[int, float]]:

@@ -14,7 +14,7 @@ Event = dict[str, Any]
 
 # The judge excuses or explains an outcome by these, so they must outlive a power cut of the checker's own machine.
 SYNCED_KINDS = {"part", "command", "ask", "report", "state", "disk", "disk_freed", "boot", "change"}
-LEFT_OUT = ("payload_base64", "proof_base64", "text", "summary", "message")
+LEFT_OUT = ("payload_base64", "compressed_base64", "proof_base64", "text", "summary", "message")
 ORDER_MARK = bytes.fromhex("ff006f72646572e7")
 
 
@@ -50,6 +50,10 @@ def identify(payload: bytes) -> Event:
     return {"command": name, "digest": hashlib.sha256(payload).hexdigest()[:16], "size": len(payload)}
 
 
+def size_on_air(entry: Event) -> int:
+    return int(entry.get("compressed_size", entry["size"]))
+
+
 def condense(body: Event) -> Event:
     """An entry or a command as the API gave it, with a name and a digest in place of its bytes and prose."""
     if "payload_base64" not in body:
@@ -58,4 +62,6 @@ def condense(body: Event) -> Event:
     text_is_plain = not any(unicodedata.category(character) == "Cc" for character in body["text"])
     payload = base64.b64decode(body["payload_base64"])
     kept |= identify(payload) | {"text_is_plain": text_is_plain, "is_order": payload.startswith(ORDER_MARK)}
+    if "compressed_base64" in body:
+        kept["compressed_size"] = len(base64.b64decode(body["compressed_base64"]))
     return kept | ({"command": f"the order at {body['index']}"} if kept["is_order"] else {})

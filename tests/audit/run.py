@@ -40,6 +40,9 @@ def prepare(program: Path, settings: Settings, field: Path) -> None:
     field.mkdir(parents=True)
     radio_faults = [asdict(fault) for fault in plan.write_scenario(settings, field)]
     provision = [str(program), "provision", "nodes.csv", "--out", "bundles", "--json"]
+    if settings.has_dictionary():
+        plan.write_samples(settings, field / "samples.txt")
+        provision += ["--samples", "samples.txt"]
     mesh = json.loads(subprocess.run(provision, cwd=field, check=True, capture_output=True).stdout)
     for node in settings.mover_ids():
         install(program, field, node, str(node))
