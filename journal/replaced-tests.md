@@ -119,3 +119,19 @@ Each of the four rules on strays was removed, and a test failed. So it did for t
 - Three commands a second had to take under 5 s on one seed. That is now a [recorded miss](limits-over-seeds.md), whose margin passes a median of 5.7 s.
 - The catch-up after a cut at the peak was recorded again after it failed, which raised its ceiling from 17 to 43 s. Release 2.0.0 set it none.
 - The two soak seeds in the suite are judged only by the rule that each is kept for, since open bugs can break others by chance.
+
+## After `f9a8c1f7`
+
+Every change under `tests`, to the simulator's checkers and to the guarantees was read as a diff, by someone who wrote none of them.
+
+| change | verdict |
+| --- | --- |
+| `Retry.OpenBugAKeyOfTheFirstRelease…`, now `RetryOfFirstRelease` | rightly corrected: it asked for two answers to the same bytes. It now demands `in_doubt` for both, and that four other kinds are sent |
+| `RetryAfterUpgrade.ADiskThatStartedAtThePresent…` | as strict: nothing is stamped, and it checks the state and the acts too |
+| `ZoneStory.OfTwoLongTries…` | stricter: it must also reach a repeat, and find one first try for each key |
+| `RosterCheck::check_senders`, and seed 53008176, now `CountermandStory` | rightly corrected. No surviving byte tells that retry from one whose first try never arrived. The new excuse needs a loss that the simulator saw, and the old one no longer passes a try that itself went out late |
+| `GoOnOperator` empties a relay that raises `split` (seed 53018154) | rightly corrected: only with the alarm, and in a higher history. The seed's test does not check that it still reaches that scene |
+| `LiveMesh.start` waits until each founder is seated | no assertion changed, but **the promise is narrower**: a founder that missed the founding counts as restarted for some seconds. `LateFounder` holds both sides of that |
+| `test_suspend.py` waits for the medium's own count of time | rightly corrected: the medium had run 21 of the 25 s that it demanded. The count is the product's, and `test_slower_medium.py` bounds it by the wall clock |
+| the small audit has no expected failure | stricter |
+| the timed "open", now in `test_timed_moves.py` | as strict. The 5 s that are left are a choice, since waiting until the order has passed the start would end them, and make every timed move late |
