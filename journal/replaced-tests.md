@@ -135,3 +135,7 @@ Every change under `tests`, to the simulator's checkers and to the guarantees wa
 | `test_suspend.py` waits for the medium's own count of time | rightly corrected: the medium had run 21 of the 25 s that it demanded. The count is the product's, and `test_slower_medium.py` bounds it by the wall clock |
 | the small audit has no expected failure | stricter |
 | the timed "open", now in `test_timed_moves.py` | as strict. The 5 s that are left are a choice, since waiting until the order has passed the start would end them, and make every timed move late |
+| a zone and a unit that was added with no console | restated: no console can know of that unit, so `provision` now ends with 4 and calls it pending. Until then **its zone is still confirmed without it**. Seven files expect that code, and changed in nothing else |
+| a change of the roster across `go-on` | stricter: an alarm no longer passes |
+| `TwinStory.NorDoCopiesOfOneUsedCard` | as strict. The simulator marks both units as the daemon would. Boards with one and the same serial are left out by choice, and not because nothing could tell |
+| a start at the present between two tries was put among the guarantees' limits | **wrong**, since a design can tell. It went back to the known issues, with an expected failure |
