@@ -139,3 +139,7 @@ Every change under `tests`, to the simulator's checkers and to the guarantees wa
 | a change of the roster across `go-on` | stricter: an alarm no longer passes |
 | `TwinStory.NorDoCopiesOfOneUsedCard` | as strict. The simulator marks both units as the daemon would. Boards with one and the same serial are left out by choice, and not because nothing could tell |
 | a start at the present between two tries was put among the guarantees' limits | **wrong**, since a design can tell. It went back to the known issues, with an expected failure |
+| `Repeat.ANodeThatStartedLate…`, once that had its cure | stricter: it restarts the node, and demands `unknown` where the console had read too little. The expected failure beside it passes unchanged |
+| soak: `vs_installation` | stricter on a wrong answer, since a false `before` has no excuse. **Weaker** on `unknown`: all of a unit's time off between a cut and its catching up is excused, though it may have shared a clock by then |
+| the page's tests, for the map and the board | as strict on what the page still shows. Green is now awaited, and the count of low batteries went with its check |
+| `CensusCodec.EveryFieldComesBack` leaves out one call | rightly corrected: no node made it, and its bits have a new meaning and test |

@@ -63,6 +63,10 @@ class Settings:
         stolen = self.stolen_ids()
         return [node for node in self.node_ids() if node not in stolen]
 
+    def linked_ids(self) -> list[int]:
+        """A relay that takes IP links, and the consoles that dial it."""
+        return [self.mover_ids()[0], self.console_ids()[0], self.stolen_console()] if self.seed % 3 == 0 else []
+
     def revoke_at_s(self) -> float:
         return self.chance("revocation").uniform(0.2, 0.6) * self.seconds
 

@@ -188,7 +188,9 @@ def read_status(part: Part, node: int) -> Event:
         status, body = api.request(address, "/v1/status")
         if status == 200:
             part.voters_ever.update(body["voters"])
-            kept = {key: body[key] for key in STATUS_FIELDS} | {"heard": body["radio"]["frames_received"]}
+            # A node with an IP link may hear the mesh at any time.
+            heard = began if node in part.settings.linked_ids() else body["radio"]["frames_received"]
+            kept = {key: body[key] for key in STATUS_FIELDS} | {"heard": heard}
             part.recorder.write("status", node=node, booted=address.booted, began=began, **kept)
             return body
         part.sleep()

@@ -1,6 +1,7 @@
 """Prepares a mesh, and plays one machine's part of the run: its nodes, their clients and their faults."""
 
 import json
+import os
 import subprocess
 import threading
 import time
@@ -107,7 +108,7 @@ class Run:
         for number in place.nodes:
             bundle = place.field / ("units" if number in movers else "bundles") / str(number)
             data, output = place.data / str(number), place.out / f"node-{number}.log"
-            part.nodes[number] = node = Node(number, command, bundle, data, output, part.recorder)
+            part.nodes[number] = node = Node(number, command + self._links(number), bundle, data, output, part.recorder)
             if place.replacement:
                 (bundle / "founder-entry").unlink(missing_ok=True)
                 node.replace_disk(None)
@@ -127,6 +128,14 @@ class Run:
             part.spawn(readers.watch_units, part, watcher)
         part.spawn(readers.roam, part)
         part.spawn(make_mistakes, part)
+
+    def _links(self, node: int) -> list[str]:
+        """Only within one part. No other run on this machine has this loopback address."""
+        linked = self._part.settings.linked_ids()
+        if node not in linked or linked[0] not in self._placement.nodes:
+            return []
+        address = f"127.78.{os.getpid() // 250 % 250}.{os.getpid() % 250 + 1}:7700"
+        return ["--peer-listen" if node == linked[0] else "--peer", address]
 
     def _start_medium(self) -> str:
         place, part = self._placement, self._part
