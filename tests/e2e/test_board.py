@@ -133,8 +133,9 @@ def test_a_crew_closes_a_zone_from_a_phone_and_finds_the_jammed_gate_and_the_dea
 def test_opening_many_and_a_mistyped_action_ask_first(site, browser):
     open_board(browser, site[1])
     press(browser, ".zone[value=west]")
-    press(browser, "#actions [value=open]")
-    await_text(browser, "#question", "Open 2 gates in west?")
+    browser.execute_script("""document.querySelector("#actions [value=open]").click();
+        document.getElementById("yes").click(); // a double tap""")
+    await_text(browser, "#question", "Open 2 gates in zone west?")
     press(browser, "#no")
     browser.find_element(By.ID, "other-text").send_keys("clsoe\n")
     await_text(browser, "#question", "“clsoe” is not “close” or “open”")
@@ -149,7 +150,7 @@ def test_opening_many_and_a_mistyped_action_ask_first(site, browser):
     send(browser, "close", targets="node 5")
     await_empty_form(browser)
     send(browser, "OPEN", targets="zone:West")
-    await_text(browser, "#question", "Open 2 gates in west?")
+    await_text(browser, "#question", "Open 2 gates in zone west?")
     assert site[1].log(3)[2]["targets"] == [5]
 
 
@@ -199,7 +200,7 @@ def test_a_unit_is_good_only_if_it_is_heard_and_as_wanted(lone_console, browser)
              ({"heard": None}, "not checked"), ({"heard": False}, "silent"), ({"battery": 5}, "low battery"),
              ({"state": "open"}, "not as wanted"), ({"state": "gate open, light on"}, "not as wanted"),
              ({"state": "open", "last_command": {**done, "text": '{"action": "Close"}'}}, "not as wanted"),
-             ({"state": "unknown"}, "position unknown"), ({"state": None, "last_command": None}, "no state"),
+             ({"state": "unknown"}, "no position"), ({"state": None, "last_command": None}, "no state"),
              ({"last_command": None, "last_command_known": False}, "wanted unknown"),
              ({"last_command": {**done, "receipt": "delivered"}}, "not done yet"),
              ({"last_command": {**done, "receipt": "disputed"}}, "two units"),

@@ -325,6 +325,7 @@ def test_a_zone_a_failure_and_a_silent_unit_show_in_the_list_and_the_table(named
     await_text(browser, "#commands li:last-child", "<b>jammed")
     send(browser, "open", targets="Gate 3, siren-4")
     await_text(browser, "#question", "Open 2 units?")
+    eventually(browser.find_element(By.ID, "yes").is_enabled)
     browser.find_element(By.ID, "yes").click()
     await_text(browser, "#log .facts", "from base · to Gate 3, siren-4")
 

@@ -3,15 +3,22 @@
 import { actionIn, actionsOf, actionsWith, countOf, kindsOf, standsBy } from "./kinds.js";
 import { byId, capital, element, show } from "./page.js";
 
+const DOUBLE_TAP_MS = 600; // its button may appear under the finger
+
 export function ask(question, yes) {
   const dialog = byId("asking");
   show("question", ...question);
   show("yes", yes);
+  byId("yes").disabled = true;
+  const timer = setTimeout(() => byId("yes").removeAttribute("disabled"), DOUBLE_TAP_MS);
   dialog.showModal();
   return new Promise((answer) => {
     byId("yes").onclick = () => answer(true);
     byId("no").onclick = dialog.oncancel = () => answer(false);
-  }).finally(() => dialog.close());
+  }).finally(() => {
+    clearTimeout(timer);
+    dialog.close();
+  });
 }
 
 // `units` are its targets, as far as the page knows them.
@@ -23,7 +30,7 @@ export async function isMeant(text, units, zone) {
     const acting = units.filter((unit) => !zone || !standsBy(unit, action, kinds));
     const isMany = acting.length > 1 || (zone && units.length === 0);
     const whom = units.length > 0 ? countOf(acting) : "every unit";
-    return !isMany || ask([`${capital(action)} ${whom}`, ...(zone ? [" in ", element("bdi", "", zone)] : []), "?"], capital(action));
+    return !isMany || ask([`${capital(action)} ${whom}`, ...(zone ? [" in zone ", element("bdi", "", zone)] : []), "?"], capital(action));
   }
   const usual = new Set(units.map(actionsOf).filter(Boolean).flatMap(Object.values));
   return usual.size === 0 || usual.has(action)

@@ -29,6 +29,9 @@ function ago(unit, age) {
   return age === null ? "" : `${spanOf(Math.ceil(ageNow(unit, age)))} ago`;
 }
 
+// A receipt may be newer than its answer to the census.
+const lastHeard = (unit) => ago(unit, Math.min(unit.heard_age_s, unit.state_age_s ?? Infinity));
+
 function linkWarning(node) {
   const { cutsOff, apart } = knownLinks();
   if (cutsOff.has(node)) {
@@ -50,7 +53,7 @@ function standing(unit) {
   ];
   const notes = [
     wanted?.reason,
-    !unit.heard && unit.heard_age_s !== null && `last heard ${ago(unit, unit.heard_age_s)}`,
+    !unit.heard && unit.heard_age_s !== null && `last heard ${lastHeard(unit)}`,
     isLow(unit) && `battery ${unit.battery}%`,
   ];
   return [
@@ -114,7 +117,7 @@ function factsOfChosen(items) {
   return [badge(item), ...standing(unit), element("span", "facts tally", ...factsOf([
     unit.name && `id ${unit.node}`,
     ...unit.zones,
-    unit.heard && `heard ${ago(unit, unit.heard_age_s)}`,
+    unit.heard && `heard ${lastHeard(unit)}`,
     unit.battery !== null && !isLow(unit) && `battery ${unit.battery}%`,
     weak.length > 0 && `weak link to ${weak.map(nameOf).join(", ")}`,
   ]))];

@@ -47,9 +47,12 @@ function showStatus() {
   if (status.pause) {
     facts.unshift(`Delivered through index ${status.delivered}${status.caught_up ? "" : ", which may not be the end"}`);
   }
-  if (status.view > 0 && !status.cut_off) {
+  if (status.view > 0 && status.pause && !status.cut_off) {
     const spare = status.voters_to_spare;
-    facts.push(`View ${status.view}`, spare < 0 ? "Too few voters" : `Voters to spare: ${spare}`);
+    facts.push(spare < 0 ? "Too few voters" : `Voters to spare: ${spare}`);
+  }
+  if (status.view > 0) {
+    facts.push(`View ${status.view}`);
   }
   if (status.entries_missing > 0) {
     facts.push(`${status.entries_missing} entries to refill`);

@@ -109,51 +109,53 @@ function pinOf(item, label, side) {
   return pin;
 }
 
-// Nothing covers what is graver than itself. A pin with no room stays a dot, and a label with none is left out.
+function drawPin(item, at, take) {
+  const { unit, condition } = item;
+  const label = [nameOf(unit.node), condition.word || wordFor(unit.state) || ""].map((text) => [...text].slice(0, 18).join(""));
+  const width = LETTER_PX * Math.max(...label.map((text) => text.length));
+  const [near, half] = [PIN_PX / 2 + 1, width / 2];
+  const boxes = {
+    right: [[near, -13], [near + width, 13]],
+    left: [[-near - width, -13], [-near, 13]],
+    below: [[-half, near], [half, near + 26]],
+    above: [[-half, -near - 26], [half, -near]],
+  };
+  const side = Object.keys(boxes).find((name) => take(L.bounds(boxes[name].map((corner) => at.add(corner)))));
+  const html = pinOf(item, label, side);
+  const old = pins.get(unit.node);
+  if (!old?.options.icon.options.html.isEqualNode(html) || !old.getLatLng().equals(placeOf(unit))) {
+    old?.remove();
+    const icon = L.divIcon({ html, className: "", iconSize: [PIN_PX, PIN_PX] });
+    pins.set(unit.node, L.marker(placeOf(unit), { icon, interactive: false, keyboard: false }).addTo(map));
+  }
+}
+
+function boxesOfControls() {
+  const { x, y } = byId("map").getBoundingClientRect();
+  return [...byId("field").querySelectorAll(".leaflet-control, button")].map((control) => control.getBoundingClientRect())
+    .map(({ left, top, right, bottom }) => L.bounds([left - x, top - y], [right - x, bottom - y]));
+}
+
+// The gravest get their room first. A pin with none stays a dot, and a label with none is left out.
 function drawPins() {
   const view = L.bounds([0, 0], map.getSize());
+  const controls = boxesOfControls();
   const taken = [];
   const take = (box) => !taken.some((other) => other.overlaps(box)) && taken.push(box);
-  const placed = [];
-  const chosenFirst = [...scene.items.filter(({ unit }) => unit.node === scene.chosen), ...scene.items];
-  const matters = ({ unit, condition }) => unit.node === scene.chosen || condition.phrase || scene.links.cutsOff.has(unit.node);
-  const inView = chosenFirst.filter((item) => (matters(item) || actionsOf(item.unit)) && !scene.isDimmed(item.unit))
+  const takeForLabel = (box) => view.contains(box) && !controls.some((control) => control.overlaps(box)) && take(box);
+  const isGrave = ({ unit, condition }) => unit.node === scene.chosen || condition.tone === "bad";
+  const matters = (item) => isGrave(item) || item.condition.phrase || scene.links.cutsOff.has(item.unit.node);
+  const inView = [...scene.items.filter(({ unit }) => unit.node === scene.chosen), ...scene.items]
+    .filter((item) => (matters(item) || actionsOf(item.unit)) && !scene.isDimmed(item.unit))
     .map((item) => ({ item, at: map.latLngToContainerPoint(placeOf(item.unit)) })).filter(({ at }) => view.contains(at));
-  for (const { item, at } of inView) {
-    const isWorthIt = inView.length <= PINS_MAX || matters(item);
-    if (isWorthIt && placed.length < PINS_MAX && take(L.bounds(at.subtract([PIN_PX / 2, PIN_PX / 2]), at.add([PIN_PX / 2, PIN_PX / 2])))) {
-      placed.push({ item, at });
-    }
+  const wanted = inView.filter(({ item }) => inView.length <= PINS_MAX || matters(item));
+  const placed = new Set();
+  const half = [PIN_PX / 2, PIN_PX / 2];
+  for (const group of [true, false].map((grave) => wanted.filter(({ item }) => isGrave(item) === grave))) {
+    group.filter(({ item, at }) => placed.size < PINS_MAX && take(L.bounds(at.subtract(half), at.add(half))) && placed.add(item.unit.node))
+      .forEach(({ item, at }) => drawPin(item, at, takeForLabel));
   }
-  const { x, y } = byId("map").getBoundingClientRect();
-  for (const control of byId("field").querySelectorAll(".leaflet-control, button")) {
-    const { left, top, right, bottom } = control.getBoundingClientRect();
-    taken.push(L.bounds([left - x, top - y], [right - x, bottom - y]));
-  }
-  for (const { item, at } of placed) {
-    const { unit, condition } = item;
-    const label = [nameOf(unit.node), condition.word || wordFor(unit.state) || ""].map((text) => [...text].slice(0, 18).join(""));
-    const width = LETTER_PX * Math.max(...label.map((text) => text.length));
-    const [near, half] = [PIN_PX / 2 + 1, width / 2];
-    const boxes = {
-      right: [[near, -13], [near + width, 13]],
-      left: [[-near - width, -13], [-near, 13]],
-      below: [[-half, near], [half, near + 26]],
-      above: [[-half, -near - 26], [half, -near]],
-    };
-    const side = Object.keys(boxes).find((name) => {
-      const box = L.bounds(boxes[name].map((corner) => at.add(corner)));
-      return view.contains(box) && take(box);
-    });
-    const html = pinOf(item, label, side);
-    const old = pins.get(unit.node);
-    if (!old?.options.icon.options.html.isEqualNode(html) || !old.getLatLng().equals(placeOf(unit))) {
-      old?.remove();
-      const icon = L.divIcon({ html, className: "", iconSize: [PIN_PX, PIN_PX] });
-      pins.set(unit.node, L.marker(placeOf(unit), { icon, interactive: false, keyboard: false }).addTo(map));
-    }
-  }
-  removeAllBut(new Set(placed.map(({ item }) => item.unit.node)), pins);
+  removeAllBut(placed, pins);
 }
 
 // Where there are too many to read, only those that something depends on.
