@@ -159,7 +159,9 @@ void IpNetwork::shake_hands(ip::StreamId id, Stream& stream, std::optional<KeyNu
     }
     if (ip::obstacle(callers, calleds) || !key || key <= after ||
         caller.node().mesh_keys().at(*key) != called.node().mesh_keys().at(*key)) {
-        cross(id, listener, 0, [](Stream& refused) { refused.dials_until = TrueTime::min(); });
+        cross(id, dialler, 0, [this, id](Stream&) {
+            cross(id, listener, 0, [](Stream& refused) { refused.dials_until = TrueTime::min(); });
+        });
         return;
     }
     stream.key = *key;

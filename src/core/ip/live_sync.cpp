@@ -55,10 +55,17 @@ void LiveSync::hear(Instant now, const Packet& packet, const Flow& flow) {
     }
 }
 
+// A source's clock runs on for ever. Past the newest message nobody waits for it, so it goes with the reports.
 bool LiveSync::has_news() const {
+    if (!shares_view() || !said_) {
+        return shares_view();
+    }
     const Watermarks& known = order_.watermarks();
-    return shares_view() && (!said_ || known.sources != said_->sources || known.held != said_->held ||
-                             known.commit_point != said_->commit_point);
+    const auto is_no_news = [newest = recent_.newest()](Watermark now, Watermark said) {
+        return now == said || (now.count == said.count && said.clock >= newest);
+    };
+    return known.held != said_->held || known.commit_point != said_->commit_point ||
+           !std::ranges::equal(known.sources, said_->sources, is_no_news);
 }
 
 void LiveSync::write_messages(Packet& packet, std::size_t room) {

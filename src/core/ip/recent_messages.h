@@ -26,6 +26,7 @@ public:
     // Drops those that the commit point has long passed.
     void retire(Instant now);
 
+    [[nodiscard]] Stamp newest() const { return kept_.empty() ? 0 : kept_.rbegin()->first.first; }
     [[nodiscard]] const Message* find(MessageName name) const;
     [[nodiscard]] std::vector<MessageName> names_after(Stamp stamp) const;
 
