@@ -69,6 +69,22 @@ TEST(IpLinkStory, TwoValleysAreOneMeshWithReceiptsAt600Ms) {
     EXPECT_GT(report.link_bytes, 200 * scenario.commands.size());
 }
 
+// Without collections, the watermarks of a command a second take as many frames as its data.
+TEST(IpLinkStory, EachOfTwoLargeValleysCollectsAtItsGateway) {
+    Scenario scenario = two_valleys(81);
+    scenario.nodes[40].role = scenario.nodes[121].role = Role::console;
+    scenario.ip_links = {link(east, west)};
+    scenario.warmup = 120s;
+    add_load(scenario, {west, east, node(41), node(122)}, 1, 0s, 40s);
+    const RunReport report = play(scenario, 55s);
+    const auto frames_of = [&](Purpose purpose) {
+        return report.air.at(static_cast<std::size_t>(purpose)).frames;
+    };
+    EXPECT_GT(frames_of(Purpose::unicast), 0);
+    EXPECT_LT(2 * frames_of(Purpose::watermarks), frames_of(Purpose::data));
+    EXPECT_LT(report.everywhere.p99, 12);
+}
+
 TEST(IpLinkStory, ValleysMeetAtAServerWithNoRadio) {
     Scenario scenario = two_valleys(9);
     const NodeId server = node(19);

@@ -13,8 +13,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration report_gap = 1s;
-// Watermarks that no record takes along wait this long for more.
-constexpr Duration news_gap = 50ms;
 constexpr Duration tending_gap = 1s;
 
 }  // namespace
@@ -169,9 +167,8 @@ std::optional<Packet> Gateway::compose(Instant now, Stream& stream) {
         stream.report_due = now + report_gap;
         packet.report = report_for(now, stream);
     }
-    const Instant due = is_heeded && room > 0 && stream.live.has_news()
-                            ? std::min(stream.said_at + news_gap, stream.report_due)
-                            : stream.report_due;
+    const std::optional<Duration> gap = is_heeded && room > 0 ? stream.live.news_gap() : std::nullopt;
+    const Instant due = gap ? std::min(stream.said_at + *gap, stream.report_due) : stream.report_due;
     if (!packet.has_records() && !stream.flow.owes_acknowledgement() && now < due) {
         deadline_ = earliest({deadline_, due});
         return std::nullopt;

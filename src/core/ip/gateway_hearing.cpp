@@ -93,7 +93,9 @@ void Gateway::hear_messages(Instant now, const Packet& packet) {
             const bool has_console = message.source_index < view.source_indexes.size();
             const auto distance =
                 has_console ? radio_->distance_to(view.source_indexes[message.source_index]) : std::nullopt;
-            air_queue_.add(now, message, *radio_, distance && *distance < near_frames);
+            air_queue_.add(now, message, *radio_,
+                           distance && *distance < near_frames &&
+                               distance != distance_to(view.source_indexes[message.source_index]));
         }
         host_.order.hear_message(message);
     }

@@ -10,6 +10,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
+constexpr Duration quick_gap = 50ms;
+constexpr Duration clock_gap = 140ms;
 // A peer that was far behind may have had no room for a message.
 constexpr Backoff repeat_gap{.first = 4s, .longest = 32s};
 // Past this many, the list is made afresh once there is room to send.
@@ -55,17 +57,22 @@ void LiveSync::hear(Instant now, const Packet& packet, const Flow& flow) {
     }
 }
 
-// A source's clock runs on for ever. Past the newest message nobody waits for it, so it goes with the reports.
-bool LiveSync::has_news() const {
+// A source's clock runs on for ever. Past the newest message only a collection wants it, and then nobody.
+std::optional<Duration> LiveSync::news_gap() const {
     if (!shares_view() || !said_) {
-        return shares_view();
+        return shares_view() ? std::optional{quick_gap} : std::nullopt;
     }
     const Watermarks& known = order_.watermarks();
-    const auto is_no_news = [newest = recent_.newest()](Watermark now, Watermark said) {
+    const Stamp newest = recent_.newest();
+    const auto is_no_news = [newest](Watermark now, Watermark said) {
         return now == said || (now.count == said.count && said.clock >= newest);
     };
-    return known.held != said_->held || known.commit_point != said_->commit_point ||
-           !std::ranges::equal(known.sources, said_->sources, is_no_news);
+    if (known.held != said_->held || known.commit_point != said_->commit_point ||
+        !std::ranges::equal(known.sources, said_->sources, is_no_news)) {
+        return quick_gap;
+    }
+    return newest > known.commit_point.through && known.sources != said_->sources ? std::optional{clock_gap}
+                                                                                  : std::nullopt;
 }
 
 void LiveSync::write_messages(Packet& packet, std::size_t room) {

@@ -23,7 +23,8 @@ public:
     void write_watermarks(Packet& packet);
 
     [[nodiscard]] bool shares_view() const { return their_view_ == order_.membership().number; }
-    [[nodiscard]] bool has_news() const;
+    // How long after the last packet its watermarks need one. Nothing if they can wait for the next report.
+    [[nodiscard]] std::optional<Duration> news_gap() const;
 
 private:
     OrderFeed& order_;
