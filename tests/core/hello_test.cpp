@@ -10,6 +10,7 @@ namespace {
 
 Schedule random_schedule(Random& random) {
     Schedule schedule{.forwarder = random.chance(0.5)};
+    schedule.lane = schedule.forwarder ? static_cast<int>(random.below(lane_count)) : 0;
     for (auto left = random.below(2 * cycle_slots); left > 0; --left) {
         schedule.slots |= SlotSet{1} << random.below(cycle_slots);
     }

@@ -71,13 +71,8 @@ public:
         const Duration late = noise.started - link_.clock().start_of(slot);
         const Duration length = noise.ended - noise.started;
         collector_.hear_noise(slot, late, length);
-        const auto owns_it = [&](const Neighbour& neighbour) {
-            return neighbour.is_forwarder() &&
-                   (neighbour.hello->schedule.slots >> slot % cycle_slots & 1U) != 0;
-        };
-        if (length > flood_noise_min && late < delay_step &&
-            std::ranges::any_of(link_.neighbours().table(), owns_it)) {
-            live_.note_noise(now);
+        if (length > flood_noise_min && late < delay_step) {
+            live_.note_noise(now, slot);
         }
         plan(now);
     }

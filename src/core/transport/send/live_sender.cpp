@@ -1,6 +1,7 @@
 #include "core/transport/send/live_sender.h"
 
 #include "core/base/deadline.h"
+#include "core/transport/mac/lane.h"
 
 namespace emberline {
 
@@ -23,16 +24,44 @@ LiveSender::LiveSender(FrameWriter& frames, Live& live, const Presence& presence
                        Seed seed)
     : frames_(frames), live_(live), presence_(presence), repair_(repair), random_(seed) {}
 
-std::optional<Slot> LiveSender::borrows_at(Instant /*now*/, Slot /*first*/) const {
+std::optional<Slot> LiveSender::borrows_at(Instant now, Slot first) const {
+    if (live_.uses_lanes() && live_.starts_flood(now, first)) {
+        return first;
+    }
     const auto nack = live_.is_light() ? live_.next_stray_nack() : std::nullopt;
-    return nack ? std::optional{frames_.slot_after(*nack)} : std::nullopt;
+    const auto for_nack = nack ? std::optional{frames_.slot_after(*nack)} : std::nullopt;
+    if (!keeps_to_lane(first)) {
+        return for_nack;
+    }
+    const Slot lane = next_in_lane(presence_.schedule(), first);
+    return std::min(lane, for_nack.value_or(lane));
+}
+
+bool LiveSender::keeps_to_lane(Slot slot) const {
+    return live_.uses_lanes() && presence_.schedule().forwarder && live_.front().is_passing(slot);
+}
+
+// While a flood passes, a forwarder's lane stands in for its own slots, which lie in other lanes. A flood
+// starts in any slot in which no other is passing.
+bool LiveSender::has_right_to(const Turn& turn) const {
+    const bool is_own = turn.access != Access::borrowed;
+    if (!live_.uses_lanes() || turn.access == Access::claimed ||
+        Presence::next_meeting(turn.slot) == turn.slot) {
+        return is_own;
+    }
+    if (live_.starts_flood(turn.now, turn.slot) &&
+        (is_own || (!presence_.is_guest() && live_.front().is_quiet(turn.slot)))) {
+        return true;
+    }
+    return keeps_to_lane(turn.slot) ? is_lane_of(presence_.schedule(), turn.slot) : is_own;
 }
 
 std::optional<Bid> LiveSender::offer(const Turn& turn) {
     if (turn.access == Access::shared) {
         return offer_shared(turn);
     }
-    return turn.access == Access::borrowed ? offer_borrowed(turn) : offer_own(turn);
+    auto bid = has_right_to(turn) ? offer_own(turn) : std::nullopt;
+    return bid ? bid : offer_borrowed(turn);
 }
 
 std::optional<Bid> LiveSender::offer_own(const Turn& turn) {
@@ -91,7 +120,8 @@ Send LiveSender::write_nack(const Turn& turn) {
 
 Send LiveSender::write(const Turn& turn, std::optional<GenerationRange> generations) {
     spoke_ = turn.slot;
-    last_ = turn.is_own() ? std::optional{Live::Intent{generations}} : std::nullopt;
+    last_ = turn.access != Access::shared && has_right_to(turn) ? std::optional{Live::Intent{generations}}
+                                                                : std::nullopt;
     skipped_.reset();
     const Origin origin = frames_.origin_at(turn.slot);
     const FrameHead head = frames_.complete({.kind = FrameKind::live, .is_data = generations.has_value()});

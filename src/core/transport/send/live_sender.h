@@ -5,7 +5,7 @@
 
 namespace emberline {
 
-// Live frames: coded symbols in this node's own slots, and at light load NACKs in others' too.
+// Live frames: coded symbols in this node's own slots or its lane, and at light load NACKs in others' too.
 class LiveSender final : public Sender {
 public:
     LiveSender(FrameWriter& frames, Live& live, const Presence& presence, const Repair& repair, Seed seed);
@@ -17,6 +17,8 @@ public:
     [[nodiscard]] Send write(const Turn& turn, std::optional<GenerationRange> generations);
 
 private:
+    [[nodiscard]] bool keeps_to_lane(Slot slot) const;
+    [[nodiscard]] bool has_right_to(const Turn& turn) const;
     [[nodiscard]] std::optional<Bid> offer_own(const Turn& turn);
     [[nodiscard]] std::optional<Bid> offer_shared(const Turn& turn);
     [[nodiscard]] std::optional<Bid> offer_borrowed(const Turn& turn);
