@@ -65,7 +65,7 @@ UnitStatus Node::unit(Instant now, NodeId id) {
         state && state->at <= mesh_time) {
         census.hear_state(mesh_time, id, *state);
     }
-    UnitStatus status = census.status_of(id, mesh_time);
+    UnitStatus status = census.status_of(id, mesh_time + parts.time_.far_lead());
     EntrySearch search{{.unit = id}, 1, parts.log_.delivered(), 1};
     const bool is_finished = advance(search) == EntrySearch::Progress::finished;
     if (search.found().empty() || search.has_doubt_within(1)) {

@@ -176,6 +176,18 @@ TEST(IpLinkStory, AValleyThatLosesItsPowerAndTimeDatesTheOthersCommandsAgain) {
     expect_all_can_date(mesh, 3s);
 }
 
+TEST(IpLinkStory, AUnitWhoseTimeLagsByItsLinkCallsItsEvidenceNoYoungerThanOthersDo) {
+    Scenario scenario = with_a_lone_console(12);
+    scenario.nodes[1].role = Role::relay;
+    scenario.ip_links = {link(east, west, 600ms)};
+    add_fault(scenario, FaultKind::crash, {east}, -scenario.warmup, -30s);
+    Mesh mesh{scenario};
+    warm_up(mesh);
+    ASSERT_TRUE(makes_progress(mesh));
+    mesh.run_for(5s);
+    EXPECT_GE(mesh.status(east).evidence_age.value(), mesh.status(west).evidence_age.value());
+}
+
 // They keep one name for their clocks, which nothing holds together any more.
 TEST(IpLinkStory, NoAgeReadsTooSmallHoursAfterASaddleHasDied) {
     Scenario scenario = field(bridge_between(3), 0);

@@ -194,11 +194,17 @@ std::optional<Stamp> Timekeeper::lag_in_step(const ClockLedger::Clock& clock) co
 }
 
 Stamp Timekeeper::far_lead() const {
-    Stamp lead = 0;
-    for (const ClockLedger::Clock& clock : order_.clocks().clocks()) {
-        lead = std::max(lead, bridges_.empty() ? 0 : -lag_of(clock).value_or(Lag{}).least);
+    if (bridges_.empty()) {
+        return 0;
     }
-    return lead;
+    ClockBridges::Lags known{{clock_.name(), {}}};
+    while (bridges_.cross(clock_.reading(), known)) {
+    }
+    Stamp lead = 0;
+    for (const auto& [name, lag] : known) {
+        lead = std::max(lead, -lag.least);
+    }
+    return lead + bridges_.slack(clock_.reading());
 }
 
 // At most. The node's own clock measures the time since, whatever mesh time has done.
