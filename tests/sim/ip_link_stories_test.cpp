@@ -195,7 +195,17 @@ TEST(IpLinkStory, NoAgeReadsTooSmallHoursAfterASaddleHasDied) {
     scenario.ip_links = {link(node(1), node(4), 600ms)};
     add_fault(scenario, FaultKind::crash, {node(7)}, 10s);
     add_load(scenario, {node(1), node(4)}, 0.01, 0s, 3h);
-    EXPECT_EQ(play(scenario, 3h + 30s).counts.everywhere, scenario.commands.size());
+    Mesh mesh{scenario};
+    mesh.run_for(3h + 30s - mesh.now());
+    ASSERT_EQ(mesh.delivered_count(node(6)), scenario.commands.size());
+
+    // They may have drifted by what the round trip hides, and the bound must allow for that.
+    const TrueTime given = mesh.now();
+    mesh.submit(node(1), "now");
+    seconds_until(mesh, [&] { return mesh.delivered_count(node(6)) > scenario.commands.size(); });
+    const Duration age = freshness_at(mesh, node(6), scenario.commands.size() + 1).age_max.value();
+    EXPECT_GT(age, mesh.now() - given + 1600ms);  // it is 1.2 s by radio
+    EXPECT_LT(age, mesh.now() - given + 3s);
 }
 
 TEST(IpLinkStory, AnEmptyDiskRefills3000EntriesInTenSeconds) {
