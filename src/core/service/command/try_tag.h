@@ -28,7 +28,7 @@ struct TryTag {
 
 // A checked tag vouches only for the log that its console had. Entry::unseen says where that ended, in steps
 // of the sources' clocks, unless bytes are tight and the lag is usual.
-inline constexpr std::uint32_t unseen_max = (1U << 31U) - 1;
+inline constexpr std::uint32_t unseen_max = (1U << 20U) - 1;  // 20 hours or more: it vouches for nothing
 [[nodiscard]] std::optional<std::uint32_t> unseen_field(Stamp stamp, Stamp unseen_ticks, bool is_tight);
 [[nodiscard]] Stamp checked_through(const Entry& entry);
 

@@ -79,13 +79,12 @@ CommandUpdate read_progress(BitReader& in, const std::vector<NodeId>& targets) {
     return progress;
 }
 
-// With every field that the console may add, and a signature.
+// With a signature, and every field that the console may add but `unseen`, which fits beside the marks.
 std::size_t body_bytes_at_most(Entry entry) {
     entry.waited_s = waited_unknown;
     entry.long_wait_s = entry.expires_after_s = carried_seconds_max;
     entry.lead = 0;
     entry.retry_tag = packed({});
-    entry.unseen = unseen_max;
     if (entry.zone) {
         entry.zone->size = units_max;
     }

@@ -2,6 +2,7 @@
 
 #include "core/service/command/address.h"
 #include "core/service/command/command_body.h"
+#include "core/service/command/try_tag.h"
 #include "core/service/roster/addressing.h"
 #include "core/support/console_rig.h"
 
@@ -229,6 +230,8 @@ TEST(Zone, TheLongestCommandThatAConsoleTakesFitsAMessageWithItsSignature) {
             entry.zone->except.assign(exceptions_max(submission), NodeId{1});
         }
         EXPECT_LE(seal(entry).body.size() + signature_bytes, unmarked_bytes_max);
+        entry.unseen = unseen_max;
+        EXPECT_LE(fragment_count(seal(entry).body.size() + signature_bytes), 5U);
         entry.passed_by.resize(passed_by_max);
         EXPECT_LE(seal(entry).body.size() + signature_bytes, message_bytes_max);
         entry.passed_by.clear();
