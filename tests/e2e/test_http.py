@@ -6,13 +6,16 @@ import http.client
 import json
 import select
 import shutil
+import signal
 import socket
+import time
 
 import pytest
 from live_mesh import PATIENCE_S, eventually
 
 LOG_READERS_MAX = 384
 COMMAND_WAITERS_MAX = 448
+REQUEST_TIME_MAX_S = 10
 
 
 def begin(node, line, headers="", body=b""):
@@ -43,6 +46,19 @@ def test_an_endless_line_is_refused_before_it_ends(lone_console, start):
     raw = begin(lone_console, "POST /v1/commands", "Transfer-Encoding: chunked\r\n", start + b"x" * 20_000)
     assert answer_on(raw).startswith(b"HTTP/1.1 400")
     assert lone_console.send(b"still here")
+
+
+def test_a_request_that_reaches_a_frozen_node_outlasts_its_connections_idle_time(lone_console):
+    headers = {"Authorization": f"Bearer {lone_console.token}"}
+    with contextlib.closing(http.client.HTTPConnection(*lone_console.address, timeout=PATIENCE_S)) as kept:
+        kept.request("GET", "/v1/status", headers=headers)
+        kept.getresponse().read()
+        lone_console.call("GET", "/v1/status")  # so the first connection's idle time has begun
+        lone_console.process.send_signal(signal.SIGSTOP)
+        kept.request("POST", "/v1/commands?wait=queued", b"close", headers | {"Cookie": "takes-many-reads" * 300})
+        time.sleep(REQUEST_TIME_MAX_S + 1)
+        lone_console.process.send_signal(signal.SIGCONT)
+        assert json.load(kept.getresponse())["text"] == "close"
 
 
 def test_a_client_that_half_closes_gets_its_answer(lone_console):
