@@ -1,5 +1,6 @@
 // The shipped transport. It joins the parts, hands each frame to the one that reads it, and keeps their time.
 #include "core/base/deadline.h"
+#include "core/transport/mac/lane.h"
 #include "core/transport/send/collector.h"
 #include "core/transport/send/hello_sender.h"
 #include "core/transport/send/key_sender.h"
@@ -64,20 +65,24 @@ public:
 
     void on_noise(Instant now, Noise noise) override {
         presence_.on_noise();
-        if (!light_) {
+        if (!light_ && K(THIN, 0) < 2) {
             return;
         }
         const Slot slot = link_.clock().slot_at(noise.started + stamp_tick / 8);
         const Duration late = noise.started - link_.clock().start_of(slot);
         const Duration length = noise.ended - noise.started;
-        collector_.hear_noise(slot, late, length);
+        if (light_) collector_.hear_noise(slot, late, length);
         const auto owns_it = [&](const Neighbour& neighbour) {
             return neighbour.is_forwarder() &&
                    (neighbour.hello->schedule.slots >> slot % cycle_slots & 1U) != 0;
         };
-        if (length > flood_noise_min && late < delay_step &&
-            std::ranges::any_of(link_.neighbours().table(), owns_it)) {
-            live_.note_noise(now);
+        if (length > flood_noise_min && late < delay_step) {
+            const auto& table = link_.neighbours().table();
+            live_.note_carrier(slot);
+            if (light_) if (K(HOP, 1) > 0 ? K(NOISE, 1) > 0 || std::ranges::any_of(table, owns_it) : std::ranges::any_of(table, owns_it)) live_.note_noise(now);
+            const auto whose = [&](const Neighbour& n) { return K(HOP, 1) == 2 ? n.is_forwarder() && lane_in(n.hello->schedule, K(LANES, 6)) == slot % (int)K(LANES, 6) : owns_it(n); };
+            if (K(ALLW,1) > 0) for (NeighbourIndex i = 0; i < table.size(); ++i) if (whose(table[i])) live_.data_at_[i] = slot;
+            if (std::ranges::count_if(table, whose) == 1) live_.note_lost(slot, std::ranges::find_if(table, whose) - table.begin());
         }
         plan(now);
     }
@@ -133,7 +138,7 @@ public:
 
     [[nodiscard]] std::optional<Instant> next_deadline() const override { return wake_for(next_slot_); }
     [[nodiscard]] RadioSettings radio_settings() const override {
-        return {.report_noise = light_ || presence_.needs_noise(), .grid = WakeGrid{wake_for(0), stamp_tick}};
+        return {.report_noise = light_ || K(THIN, 0) >= 2 || presence_.needs_noise(), .grid = WakeGrid{wake_for(0), stamp_tick}};
     }
     [[nodiscard]] Stamp mesh_time(Instant now) const override { return link_.clock().slot_at(now); }
     [[nodiscard]] TransportStatus status(Instant now) const override {

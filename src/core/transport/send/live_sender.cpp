@@ -1,6 +1,7 @@
 #include "core/transport/send/live_sender.h"
 
 #include "core/base/deadline.h"
+#include "core/transport/mac/lane.h"
 
 namespace emberline {
 
@@ -23,12 +24,36 @@ LiveSender::LiveSender(FrameWriter& frames, Live& live, const Presence& presence
                        Seed seed)
     : frames_(frames), live_(live), presence_(presence), repair_(repair), random_(seed) {}
 
-std::optional<Slot> LiveSender::borrows_at(Instant /*now*/, Slot /*first*/) const {
+std::optional<Slot> LiveSender::borrows_at(Instant /*now*/, Slot first) const {
+    if (K(HOP, 1) > 0 && live_.has_own() && K(ORIGIN, 1) > 0) return first;
+    if (K(REP, 0) > 0 && !presence_.schedule().forwarder && live_.sent_at_ >= live_.news_at_ && first < live_.sent_at_ + 24) return first;
+    if (K(HOP, 1) == 1 && live_.lent_ >= first) return live_.lent_;
+    if (K(HOP, 1) == 2 && presence_.schedule().forwarder && first < live_.news_at_ + K(SPELL, 40)) {
+        const int n = K(LANES, 6);
+        return first + (lane_in(presence_.schedule(), n) + n - first % n) % n;
+    }
     const auto nack = live_.is_light() ? live_.next_stray_nack() : std::nullopt;
     return nack ? std::optional{frames_.slot_after(*nack)} : std::nullopt;
 }
 
 std::optional<Bid> LiveSender::offer(const Turn& turn) {
+    const bool fast = !live_.regime().load.heavy && !live_.regime().links.is_weak && live_.rate_estimator().is_below(turn.now, K(RATE, 99));
+    if (fast && K(HOP, 1) > 0 && (turn.access == Access::borrowed || turn.access == Access::owned) && Presence::next_meeting(turn.slot) != turn.slot) {
+        const bool lent = turn.access == Access::borrowed;
+        if (lent && K(ORIGIN, 1) > 0 && live_.has_own() && live_.busy(turn.slot, 8) <= K(OQ, 0) && turn.slot > spoke_ + 8) return offer_own(turn);
+        if (lent && !presence_.schedule().forwarder && live_.is_light() && live_.wants_repeat(turn.slot - 1) && live_.busy(turn.slot, 6) == 0) return offer_own(turn);
+        if (K(HOP, 1) == 1 && lent && live_.lent_ == turn.slot && live_.busy(turn.slot, K(SPAN, 8)) <= K(BUSY, 9) && live_.harm(turn.slot) <= K(HARM, 1)) {
+            auto bid = offer_own(turn);
+            cnt[0] += bid.has_value();
+            return bid;
+        }
+        if (K(HOP, 1) == 2 && presence_.schedule().forwarder) {
+            const int n = K(LANES, 6);
+            const bool lane = lane_in(presence_.schedule(), n) == turn.slot % n;
+            if (lane && (live_.owed_ > 0 || turn.slot >= spoke_ + K(GAP, 0))) { auto bid = offer_own(turn); cnt[0] += bid.has_value(); return bid; }
+            if (K(ONLY, 1) > 0 && turn.slot < live_.news_at_ + K(SPELL, 40)) return offer_borrowed(turn);
+        }
+    }
     if (turn.access == Access::shared) {
         return offer_shared(turn);
     }
