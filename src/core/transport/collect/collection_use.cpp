@@ -1,4 +1,5 @@
 #include "core/transport/collect/collection_use.h"
+#include "core/transport/trial.h"
 
 namespace emberline {
 
@@ -30,7 +31,7 @@ void CollectionUse::hear_outcome(Slot slot, Slot wait) {
 
 void CollectionUse::judge(Instant now, Slot slot, bool suits, std::uint64_t backlog) {
     const auto is_below = [&](Rate rate) {
-        return rate_.is_below(now, rate.steady) || rate_.quick_rate(now) < rate.quick;
+        return rate_.is_below(now, K(UP, 1) * rate.steady) || rate_.quick_rate(now) < K(UP, 1) * rate.quick;
     };
     if (is_below(sparse)) {
         hear_outcome(slot, wait_);

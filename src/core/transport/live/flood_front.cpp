@@ -20,12 +20,13 @@ constexpr int repeats_max = 2;
 }  // namespace
 
 void FloodFront::note_row(Slot slot) {
+    owed_ = std::min(3, (is_passing(slot) ? owed_ : 0) + 1);
     row_ = slot;
     sends_ = 0;
 }
 
 void FloodFront::note_sent(Slot slot) {
-    sent_ = slot;
+    sent_ = slot; owed_ = std::max(0, owed_ - 1);
     sends_ = std::min(sends_, repeats_max) + 1;
 }
 
@@ -67,6 +68,16 @@ bool FloodFront::awaits_echo(Slot slot) const {
 }
 
 bool FloodFront::is_dying(Slot slot) const {
+    if (K(EXC, 0) > 0 && awaits_echo(slot) && slot - sent_ >= lane_count && (K(EXC, 0) > 1 || carriers_.front() <= sent_)) {
+        const Reach& r = neighbours_.reach(); float sum = 0;
+        for (NeighbourIndex f = 0; f < neighbours_.table().size(); ++f) {
+            if (!neighbours_.table()[f].is_forwarder() || r.from_me[f] == 0 || forwarders_[f].spoke >= row_ - lead_slots || r.missed_elsewhere[f] == 1) continue;
+            bool mine = true;
+            for (NeighbourIndex s = 0; s < neighbours_.table().size(); ++s) mine = mine && !(forwarders_[s].spoke >= row_ - lead_slots && r.from[s][f] > 0);
+            sum += mine;
+        }
+        if (sum >= K(EXN, 1) && sends_ == 1) return true;
+    }
     // A flood of which two frames have been sensed has other ways to go on.
     if (!awaits_echo(slot) || slot - sent_ < lane_count || carriers_.back() >= row_ - lane_count) {
         return false;

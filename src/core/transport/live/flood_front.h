@@ -1,4 +1,5 @@
 #pragma once
+#include "core/transport/trial.h"
 
 #include <bitset>
 
@@ -44,6 +45,10 @@ private:
     std::array<Slot, 2> carriers_{never, never};  // the last two, newest first
     Slot row_ = never;
     Slot sent_ = never;
+public:
+    int owed_ = 0;
+    Slot last_carrier() const { return carriers_.front(); }
+    Slot row() const { return row_; }
     int sends_ = 0;  // since the row came
 };
 

@@ -64,13 +64,13 @@ public:
 
     void on_noise(Instant now, Noise noise) override {
         presence_.on_noise();
-        if (!light_) {
+        if (!light_ && K(MOD, 0) == 0) {
             return;
         }
         const Slot slot = link_.clock().slot_at(noise.started + stamp_tick / 8);
         const Duration late = noise.started - link_.clock().start_of(slot);
         const Duration length = noise.ended - noise.started;
-        collector_.hear_noise(slot, late, length);
+        if (light_) collector_.hear_noise(slot, late, length);
         if (length > flood_noise_min && late < delay_step) {
             live_.note_noise(now, slot);
         }
@@ -128,7 +128,7 @@ public:
 
     [[nodiscard]] std::optional<Instant> next_deadline() const override { return wake_for(next_slot_); }
     [[nodiscard]] RadioSettings radio_settings() const override {
-        return {.report_noise = light_ || presence_.needs_noise(), .grid = WakeGrid{wake_for(0), stamp_tick}};
+        return {.report_noise = light_ || K(MOD, 0) > 0 || presence_.needs_noise(), .grid = WakeGrid{wake_for(0), stamp_tick}};
     }
     [[nodiscard]] Stamp mesh_time(Instant now) const override { return link_.clock().slot_at(now); }
     [[nodiscard]] TransportStatus status(Instant now) const override {

@@ -38,7 +38,7 @@ std::optional<Slot> LiveSender::borrows_at(Instant now, Slot first) const {
 }
 
 bool LiveSender::keeps_to_lane(Slot slot) const {
-    return live_.uses_lanes() && presence_.schedule().forwarder && live_.front().is_passing(slot);
+    return live_.uses_lanes() && presence_.schedule().forwarder && (live_.front().is_passing(slot) || live_.is_keen(slot) || !live_.is_light());
 }
 
 // While a flood passes, a forwarder's lane stands in for its own slots, which lie in other lanes. A flood
@@ -59,6 +59,9 @@ bool LiveSender::has_right_to(const Turn& turn) const {
 std::optional<Bid> LiveSender::offer(const Turn& turn) {
     if (turn.access == Access::shared) {
         return offer_shared(turn);
+    }
+    if (live_.is_keen(turn.slot) && has_right_to(turn) && turn.slot > live_.front().last_carrier() + K(KWAIT, 7)) {
+        return Bid{0, [this, &turn] { live_.keen_sent_ = turn.slot; ++cnt[1]; return sensing(write_nack(turn)); }};
     }
     auto bid = has_right_to(turn) ? offer_own(turn) : std::nullopt;
     return bid ? bid : offer_borrowed(turn);
