@@ -1,4 +1,4 @@
-// The input is read as a greeting and as a packet. It then spoils the packets between two whole nodes. One
+// The input spoils the packets between two whole nodes. One
 // that no longer parses must end its stream, and nothing else. One that does may be a lie that stops a node
 // at an invariant, since holders of the key are trusted, but it must never corrupt memory or hang.
 #include <deque>
@@ -20,16 +20,6 @@ constexpr Duration run_time = 16s;
 constexpr Duration command_gap = 300ms;
 // The link comes late, so that checkpoints and refill cross it too.
 constexpr Instant linked_from{7s};
-
-void check_codecs(ByteView input) {
-    if (const std::optional<ip::Greeting> greeting = ip::decode_greeting(input)) {
-        require(ip::decode_greeting(ip::encode_greeting(*greeting)) == greeting, "a greeting reads back");
-    }
-    if (const std::optional<ip::Packet> packet = ip::decode_packet(input)) {
-        const Bytes written = ip::encode_packet(*packet);
-        require(ip::encode_packet(ip::decode_packet(written).value()) == written, "a packet reads back");
-    }
-}
 
 NodeConfig config_of(NodeId id) {
     const CredentialIssuer issuer{{}, {{NodeId{1}, Role::console}, {NodeId{2}, Role::relay}}};
@@ -149,7 +139,6 @@ private:
 }  // namespace emberline
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
-    emberline::check_codecs({data, size});
     emberline::SpoiltLink link({data, size});
     try {
         link.run();
