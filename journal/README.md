@@ -135,6 +135,7 @@ Older topics say *parcel* for message, *piece* for fragment, *mark* for watermar
 | topic | verdict |
 | --- | --- |
 | [Real radios](real-radios.md) | The node's clock runs slower by a whole factor. No hardware was tried. |
+| [IP links](ip-links.md) | Bridges date the far side, and each island collects at its gateway. A linked line of 50 km misses its 5 s. |
 | [UDP on real networks](real-networks.md) | Four faults of a modelled switch are cured. Frames are copied only while multicast is held back. |
 
 ## Testing and measuring
