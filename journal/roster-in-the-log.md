@@ -28,6 +28,7 @@ So the command says what its console knew, and all nodes call it `overridden` al
 - **"Records are rare, so they can all be urgent."** An urgent command then waited 25.5 s behind a change of 1,200 long labels on 100 nodes. Only revocations and a console's own enrolment are urgent now, the rest go one at a time, and the wait is under 4 s.
 - **"Consoles can take fixed turns."** Twelve consoles had put 97 entries in the log for 79 new units. A console now moves its turn while records keep coming, and sends 79. Both take 38 s.
 - **"A count of the records is enough to check a gap."** A unit left from a drill, or a given-up history, has its own count. The answer is now a digest with the log's hash, in a key that names its history. It also replaced the minute of quiet that a late start waited.
+- **"If nobody answers for a minute, nobody has that part of the log."** That fallback had stayed. A node that hears the mesh and is not heard then called a new console's commands forged, since it still had the replaced one's key. An older script met a false `forged` once in some 700 starts, and the simulator shows this cause with a muted node. Voters have the whole log, so the fallback was never needed, and is gone.
 - **"A revocation can simply count one generation."** A second spare would have survived it.
 
 ## What it costs

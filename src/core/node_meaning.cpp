@@ -258,11 +258,8 @@ void Node::Parts::check_own_entries() {
     });
 }
 
-void Node::Parts::look_at_meaning(Instant now) {
-    if (roster_.watch().may_lack_some()) {
-        roster_.watch().look(now, health_.is_caught_up() && transport_->status(now).neighbours > 0);
-    }
-    roster_.watch().step();
+void Node::Parts::look_at_meaning() {
+    roster_.watch().look();
     config_.nodes_added = roster_.history().units_added();
     if (!own_unchecked_.empty()) {
         check_own_entries();

@@ -61,7 +61,7 @@ private:
     [[nodiscard]] CommandUpdate as_told(CommandUpdate progress) const;
     [[nodiscard]] std::vector<CommandUpdate> take_updates();
     void tell_of_skipped_commands();
-    void look_at_meaning(Instant now);
+    void look_at_meaning();
 
     void enter_history(ViewNumber history);
     // These are in node_units.cpp.

@@ -391,6 +391,39 @@ TEST_F(VerdictStory, ANodeThatStartedLateWaitsForTheOrderThatNamesAConsole) {
     EXPECT_THAT(log_at(gate), ElementsAre(testing::Field(&Entry::authenticated, true)));
 }
 
+// It goes on hearing the order. The record that gave the console its key may or may not have come by then.
+TEST(LateStartStory, ANodeThatIsNotHeardCallsNoTrueCommandForged) {
+    bool has_held_back = false;
+    for (std::uint64_t seed = 1; seed <= 20 && !has_held_back; ++seed) {
+        VerdictYard yard{seed};
+        Mesh& mesh = yard.mesh;
+        const auto send_for = [&](Duration length) {
+            yard.send(node(2), {gate}, 20);
+            mesh.run_for(length);
+        };
+        mesh.crash(node(2));
+        yard.office.install_new_unit(node(2));
+        mesh.boot(node(2));
+        send_for(40s);
+        yard.swap(gate);
+        mesh.call(gate, [](Node& late, Instant now) { late.start_at_present(now); });
+        for (int step = 0; step < 300 && !mesh.status(gate).caught_up; ++step) {
+            send_for(100ms);
+        }
+        ASSERT_TRUE(mesh.status(gate).caught_up);
+        mesh.cut(FaultKind::mute, {gate});
+        for (int second = 0; second < 80; ++second) {
+            send_for(1s);
+        }
+        has_held_back = yard.log_at(gate).empty();
+        mesh.heal();
+        mesh.run_for(30s);
+        EXPECT_THAT(yard.log_at(gate),
+                    testing::AllOf(Not(IsEmpty()), Each(testing::Field(&Entry::authenticated, true))));
+    }
+    EXPECT_TRUE(has_held_back);
+}
+
 TEST_F(VerdictStory, ANodeThatStartedLateFindsATakeoverThatCameBeforeItsOrder) {
     outcome_of(send(node(1)));
     swap(gate);

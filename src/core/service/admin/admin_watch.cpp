@@ -7,8 +7,6 @@ namespace emberline {
 namespace {
 
 constexpr const char* record_key = "authority/known-through";
-// Neighbours compare their notices in every hello, and make up a difference in seconds.
-constexpr Duration notices_settle = std::chrono::minutes{1};
 constexpr unsigned word_bits = 64;
 
 }  // namespace
@@ -111,19 +109,12 @@ void AdminWatch::step() {
     answer();
 }
 
-// Nobody answers if every node has given up that part of the log. The notices are then all that is left of
-// it.
-void AdminWatch::look(Instant now, bool hears_mesh) {
+// Silence proves nothing, since this node may not be heard. Voters have the whole log, so an answer can come
+// whenever the order works.
+void AdminWatch::look() {
     step();
-    if (!may_lack_some()) {
-        return;
-    }
-    ask();
-    const std::pair seen{log_.state().base.index, chain_.digest_through(end_of_log)};
-    if (std::exchange(last_seen_, seen) != seen || !hears_mesh || lacks_some() || !quiet_since_) {
-        quiet_since_ = now;
-    } else if (now - *quiet_since_ >= notices_settle) {
-        take_as_known();
+    if (may_lack_some()) {
+        ask();
     }
 }
 

@@ -26,7 +26,7 @@ public:
     // Answers, or makes use of an answer. Call it after each notice of the authority's.
     void step();
     // Call it about once a second.
-    void look(Instant now, bool hears_mesh);
+    void look();
 
     [[nodiscard]] bool knows_all_through(LogIndex index) const;
     // These two speak of the records before the end of the delivered log.
@@ -59,8 +59,6 @@ private:
     LogIndex known_through_ = 0;
     LogIndex passed_over_ = 0;
     std::optional<Answer> answer_;  // the last, which a later question displaces among the notices
-    std::optional<Instant> quiet_since_;
-    std::pair<LogIndex, std::uint64_t> last_seen_;  // the log's base, and the chain's digest
 };
 
 }  // namespace emberline

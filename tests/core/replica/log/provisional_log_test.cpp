@@ -100,8 +100,11 @@ TEST_F(ProvisionalLog, ALateStartThatIsTakenBackWaitsForTheOrdersAgain) {
     AdminWatch watch{{}, *node.log, orders, *node.writes, notices};
     node.log->start_at_present();
     node.log->jump_to(given_up.log->tip());
-    watch.look({}, true);
-    watch.look(Instant{} + std::chrono::minutes{1}, true);
+    BitWriter answer;
+    answer.bits(given_up.log->tip().hash, 64);
+    answer.bits(orders.digest_through(end_of_log), 64);
+    watch.hear({AdminChain::key_in(0, {}), given_up.log->tip().index, std::move(answer).take()});
+    watch.look();
     ASSERT_FALSE(watch.may_lack_some());
     node.log->start_over();
     node.log->jump_to(mesh.log->tip());

@@ -44,7 +44,7 @@ struct RosterRig {
     void start_late_at(const RosterRig& other) {
         node.log->jump_to(other.node.log->tip());
         node.log->start_at_present();
-        roster->watch().look({}, true);
+        roster->watch().look();
     }
 
     void hear(const RosterRig& other, bool with_records = true) {
@@ -113,9 +113,7 @@ TEST_F(RosterAtNode, ALateStartKnowsItsZonesOnlyOnceItsDigestMatches) {
     EXPECT_TRUE(roster->can_tell(sent_to({gate})));
     whole.hear(*this);
     hear(whole, false);
-    for (const int minutes : {0, 2, 4}) {
-        roster->watch().look(Instant{std::chrono::minutes{minutes}}, true);
-    }
+    roster->watch().look();
     EXPECT_FALSE(roster->can_tell(to_zone("south", 4)));
     hear(whole);
     boot();
