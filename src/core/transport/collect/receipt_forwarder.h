@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "core/base/random.h"
 #include "core/transport/collect/routes.h"
 #include "core/transport/mac/piggyback.h"
 #include "core/transport/transport.h"
@@ -9,74 +10,76 @@
 
 namespace emberline {
 
-// Takes receipts to their consoles where the air is too busy to borrow. They ride on the data frames that are
-// leaving anyway, in a flood that only runs downhill: a forwarder takes on what it hears from further away.
-// One that hears of no progress sends it in a frame of its own, and claims to be ever further away. Such
-// frames are rationed, and a receipt leaves the air at a time that it carries, so no load of them can feed
-// itself.
+// Hands receipts on towards their consoles where the air is too busy for unicasts, many to a frame and in the
+// node's own slots. Of those nearer that hear a holder, the first to have a slot takes over, and the rest
+// drop their copies as they learn of that. Such acknowledgements ride on data frames.
+//
+// No load of receipts can feed itself: the level falls at every hop, and tries and frames are rationed.
 class ReceiptForwarder final : public Piggyback {
 public:
-    ReceiptForwarder(const TransportContext& context, const Routes& routes)
-        : order_(context.order), notices_(context.notices), routes_(routes), self_(context.config.id) {}
+    ReceiptForwarder(const TransportContext& context, Routes& routes, Seed seed)
+        : order_(context.order),
+          notices_(context.notices),
+          routes_(routes),
+          self_(context.config.id),
+          random_(seed) {}
 
-    struct Role {
-        bool forwarder = false;
-        bool sends_data = false;  // so often that a receipt may wait for a ride
-        bool is_heavy = false;    // every slot and every bit is needed
-    };
-    void set_role(Role role) { role_ = role; }
+    void tend(Slot slot, bool is_air_heavy);
     // False if there is no way to that console, or no room.
     [[nodiscard]] bool start(NodeId console, const TargetReceipt& receipt, Slot slot);
-    void hear(Incoming& frame) override;
 
+    // When it next needs one of this node's slots.
+    [[nodiscard]] std::optional<Slot> next_slot() const { return first_due(false); }
+    // When it needs any other, since those seem to be jammed.
+    [[nodiscard]] std::optional<Slot> borrows_at() const { return first_due(true); }
+    // `deafened` has a bit for each neighbour that hears another sender in this slot. False if it is empty.
+    [[nodiscard]] bool write_list(Slot slot, std::uint64_t deafened, std::size_t bytes_max, BitWriter& out);
+    void on_send_skipped();
+    void hear_list(Incoming& frame);
+
+    // The acknowledgements on a data frame.
     void write(Slot slot, std::size_t items_max, BitWriter& out) const override {
-        write_some(slot, choose(slot, std::min(items_max, riders_max())), out);
+        write_acks(out, acks_at(choose_acks(slot, items_max)));
     }
-    void on_ridden(Slot slot, std::size_t items_max) override {
-        note_sent(slot, choose(slot, std::min(items_max, riders_max())));
-    }
-    // Whether one has waited long enough to need a frame of its own.
-    [[nodiscard]] bool is_due(Slot slot) const;
-    void compose(Slot slot, std::size_t bytes_max, BitWriter& out);
+    void on_ridden(Slot slot, std::size_t items_max) override { note_acked(choose_acks(slot, items_max)); }
+    void hear(Incoming& frame) override;
 
 private:
     struct Record {
         NodeId console{};
         TargetReceipt receipt;
         Slot end = 0;
-        int distance = 0;  // that this node's copies claim
-        NodeId taker{};    // the first to be heard with it from nearer; this node, once it has taken it back
-        int sent = 0;
-        bool is_own = false;
-        bool is_held = false;
-        bool answers = false;      // another holder waits to hear it
-        bool has_gone_on = false;  // it has been heard from nearer
-        Slot ready = 0;
-        Slot due = 0;
+        Level reached = level_max;  // the lowest at which anyone is known to have sent it
+        std::optional<Slot> due;    // while this node holds it
+        int tries = 0;
+        Slot tried = -1;
+        std::optional<Slot> ack_due;  // while a holder that is behind waits to hear of it
+        int rides = 0;                // that its acknowledgement has yet to take
+        Slot rides_until = 0;
+
+        void hold(Slot from);
+        void offer_rides(Slot slot);
+        void note_level(Level level, Slot slot);
     };
-
-    [[nodiscard]] std::size_t riders_max() const { return role_.is_heavy ? 1 : items_in_a_frame_max; }
-
-    void hand_over(NodeId console, const TargetReceipt& receipt);
-    void hear_item(const Origin& origin, const ReceiptItem& item);
-    [[nodiscard]] bool lies_on_its_way(int distance, int senders_distance) const;
-    [[nodiscard]] Record* find_or_add(NodeId console, const TargetReceipt& receipt, Slot slot, Slot end);
-    [[nodiscard]] int distance_to(NodeId console) const;
-    void hold(Record& record, Slot ready) const;
-    [[nodiscard]] bool is_ready(const Record& record, Slot slot) const;
     using Places = boost::container::static_vector<std::size_t, receipt_items_max>;  // in `records_`
-    [[nodiscard]] Places choose(Slot slot, std::size_t count_max) const;
-    void write_some(Slot slot, const Places& places, BitWriter& out) const;
-    void note_sent(Slot slot, const Places& places);
+
+    [[nodiscard]] Record* find_or_add(NodeId console, const TargetReceipt& receipt, Slot slot);
+    void hear_item(const Incoming& frame, const ReceiptItem& item);
+    [[nodiscard]] std::optional<Slot> first_due(bool is_borrowed) const;
+    [[nodiscard]] std::optional<ReceiptItem> next_try(const Record& record, std::uint64_t deafened);
+    [[nodiscard]] Places choose_acks(Slot slot, std::size_t count_max) const;
+    [[nodiscard]] ReceiptAcks acks_at(const Places& places) const;
+    void note_acked(const Places& places);
 
     const OrderFeed& order_;
     NoticeFeed& notices_;
-    const Routes& routes_;
+    Routes& routes_;
     NodeId self_;
-    Role role_;
+    Random random_;
     std::vector<Record> records_;  // oldest first
-    Slot busy_until_ = 0;          // no record is held from this on
-    Slot paid_until_ = 0;          // for its own frames
+    Slot price_ = 0;               // of a frame
+    Slot paid_until_ = 0;
+    Slot last_sent_ = 0;
 };
 
 }  // namespace emberline

@@ -19,6 +19,17 @@ void pad(BitWriter& out) {
     out.raw(Bytes(padded_bytes - std::min(padded_bytes, out.bytes().size())));
 }
 
+// The neighbours that hear some other sender in this slot, a bit for each.
+std::uint64_t deafened_in(Slot slot, const Neighbours& neighbours, bool all_send) {
+    const Reach& reach = neighbours.reach();
+    std::uint64_t deafened = 0;
+    for (NeighbourIndex at = 0; at < neighbours.table().size(); ++at) {
+        const SlotSet taken = all_send ? reach.contested[at] : reach.served[at] | reach.jammed[at];
+        deafened |= has_slot(taken, slot) ? std::uint64_t{1} << at : 0;
+    }
+    return deafened;
+}
+
 Asker::Lack lack_of(const VoteSummary& outcome, Tally holding) {
     if (outcome.without_young().value_or(Tally{}).messages > holding.messages) {
         return Asker::Lack::old;
@@ -42,7 +53,7 @@ Collector::Collector(const TransportContext& context, FrameWriter& frames, Live&
       asker_(order_, frames.link().neighbours(), live.buffer(), random_.split()),
       convergecast_(context, {frames.link().neighbours(), routes, unicasts_, flash_, live.buffer(),
                               live.rate_estimator()}),
-      receipts_(context, routes),
+      receipts_(context, routes, Seed{static_cast<std::uint64_t>(context.boot)}),
       can_give_way_(context.config.radio.turnaround + carrier_window <= delay_step) {
     live.set_rider(receipts_);
 }
@@ -87,7 +98,7 @@ bool Collector::hear(Incoming& frame) {
     follow_view();
     const FrameContext context{slot, frame.head.committed_messages};
     if (kind == UnicastKind::receipts) {
-        receipts_.hear(frame);
+        receipts_.hear_list(frame);
     } else if (kind == UnicastKind::hop) {
         const UnicastFrame hop = read_unicast(in, context, order_.membership());
         if (in.ok() && hop.unicast && hop.id.target.is_console) {
@@ -145,7 +156,7 @@ void Collector::tend(Instant now, Slot slot) {
     order_.set_watermarks_delay(outlook.patience.value_or(Duration{}));
     is_air_free_ = can_give_way_ && (outlook.patience ? !outlook.has_failed
                                                       : live_.rate_estimator().is_below(now, free_air_rate));
-    receipts_.set_role({presence_.schedule().forwarder, !is_air_free_, live_.regime().load.heavy});
+    receipts_.tend(slot, live_.regime().load.heavy);
     for (const auto& [index, unicast] : unicasts_.take_given_up()) {
         const std::vector<NodeId>& consoles = order_.membership().source_indexes;
         if (const auto* const receipt = std::get_if<TargetReceipt>(&unicast)) {
@@ -198,8 +209,8 @@ std::optional<Slot> Collector::borrows_at(Instant /*now*/, Slot first) const {
     std::optional<Slot> next;
     const auto answer =
         asker_.answer() && asker_.answer()->due >= first ? std::optional{asker_.answer()->due} : std::nullopt;
-    for (const auto slot :
-         {convergecast_.next_slot(), unicasts_.next_slot(), flash_.next_slot(), asker_.asks_at(), answer}) {
+    for (const auto slot : {convergecast_.next_slot(), unicasts_.next_slot(), flash_.next_slot(),
+                            asker_.asks_at(), answer, receipts_.borrows_at()}) {
         next = slot && (!next || *slot < *next) ? slot : next;
     }
     return next;
@@ -225,7 +236,8 @@ std::optional<Bid> Collector::offer(const Turn& turn) {
             return Bid{priority::pressing - 1, [this, slot] { return write_ask(slot); }};
         }
     }
-    if (turn.access != Access::borrowed && receipts_.is_due(slot)) {
+    if ((turn.access == Access::borrowed ? receipts_.borrows_at() : receipts_.next_slot())
+            .value_or(slot + 1) <= slot) {
         return Bid{priority::pressing - 1, [this, &turn] { return write_receipts(turn); }};
     }
     return std::nullopt;
@@ -238,6 +250,7 @@ void Collector::on_send_skipped(Instant /*now*/) {
             unicasts_.on_send_skipped();
             break;
         case UnicastKind::receipts:
+            receipts_.on_send_skipped();
             break;
         case UnicastKind::flash:
             flash_.on_send_skipped();
@@ -292,10 +305,15 @@ Send Collector::write_hop(Slot slot, const AnypathForwarder::Turn& hop) {
     return sensing(send, hop.senses);
 }
 
-Send Collector::write_receipts(const Turn& turn) {
+std::optional<Send> Collector::write_receipts(const Turn& turn) {
     const Origin origin = frames_.origin_at(turn.slot);
     BitWriter out = begin(UnicastKind::receipts, turn.slot, receipts_delay_steps);
-    receipts_.compose(turn.slot, bytes_max_after(origin, receipts_delay_steps), out);
+    const std::uint64_t deafened =
+        is_air_free_ ? 0
+                     : deafened_in(turn.slot, frames_.link().neighbours(), live_.regime().uses_every_slot);
+    if (!receipts_.write_list(turn.slot, deafened, bytes_max_after(origin, receipts_delay_steps), out)) {
+        return std::nullopt;
+    }
     pad(out);
     // The full label, since a console that has just driven up may not know this node.
     return sensing({frames_.link().seal(origin, receipts_delay_steps, out.bytes(), true), Purpose::unicast},

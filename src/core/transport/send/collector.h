@@ -41,7 +41,7 @@ private:
     [[nodiscard]] FrameContext context_at(Slot slot) const;
     [[nodiscard]] Send write_flash(Slot slot, unsigned delay_steps);
     [[nodiscard]] Send write_ask(Slot slot);
-    [[nodiscard]] Send write_receipts(const Turn& turn);
+    [[nodiscard]] std::optional<Send> write_receipts(const Turn& turn);
 
     OrderFeed& order_;
     FrameWriter& frames_;

@@ -1,138 +1,176 @@
 #include "core/transport/collect/receipt_forwarder.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "core/transport/collect/routed.h"
 
 namespace emberline {
 namespace {
 
-constexpr NodeId console{200};
-const TargetReceipt receipt{7, 1, TargetReceipt::Word::failed, InstallationNonce{5}, BootTag{99}};
-constexpr std::uint8_t further = 40;
-constexpr std::uint8_t nearer = 12;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
 
-// A forwarder under load, some ten frames from the console.
+constexpr NodeId console{200};
+constexpr NodeId ahead{2};
+constexpr NodeId behind{3};
+const TargetReceipt receipt{
+    .index = 7, .place = 1, .word = TargetReceipt::Word::failed, .mac = ReceiptMac{0x12345678}};
+constexpr Level further = 60;
+constexpr Level nearer = 20;
+
+// A relay some ten frames from the console.
 class ReceiptForwarderStory : public ::testing::Test {
 public:
     ReceiptForwarderStory() {
-        here.meet_at({}, NodeId{2}, {.consoles = {{9}}});
-        forwarder.set_role({.forwarder = true, .sends_data = true});
+        best = here.meet_at({}, ahead, {.consoles = {{9}}});
+        from = here.meet_at({}, behind, {.consoles = {{12}}});
+        forwarder.tend(0, false);
     }
 
-    void hear(Slot slot, ReceiptItem item) {
-        item.end = item.end > 0 ? item.end : receipt_end(slot);
+    static ReceiptItem named(Level level = further) { return {0, receipt, level, {Routed::self}, 12}; }
+    static ReceiptItem overheard(Level level, float distance, int repeats = 0) {
+        return {0, receipt, level, {NodeId{9}}, distance, repeats};
+    }
+
+    void hear(Slot slot, const ReceiptItems& items, const ReceiptAcks& acks = {}) {
         BitWriter out;
-        write_receipts(out, {item}, {slot}, 3);
-        Incoming frame{.origin = {.node = NodeId{2}, .slot = slot}, .body = BitReader{out.bytes()}};
-        forwarder.hear(frame);
+        write_receipts(out, items, {slot}, 3);
+        write_acks(out, acks);
+        Incoming frame{.origin = {.node = behind, .slot = slot}, .body = BitReader{out.bytes()}};
+        frame.heard.index = from;
+        forwarder.hear_list(frame);
         EXPECT_TRUE(frame.body.ok());
     }
 
-    static ReceiptItems items_in(const BitWriter& out, Slot slot) {
-        BitReader in{out.bytes()};
-        return read_receipts(in, {slot}, 3);
-    }
-
-    ReceiptItems ride(Slot slot) {
+    ReceiptAcks ride(Slot slot) {
         BitWriter out;
         forwarder.write(slot, Piggyback::items_in_a_frame_max, out);
         forwarder.on_ridden(slot, Piggyback::items_in_a_frame_max);
-        return items_in(out, slot);
+        BitReader in{out.bytes()};
+        return read_acks(in);
     }
 
-    // What it sends in frames of its own, if no data frame leaves.
-    std::vector<ReceiptItem> sent_alone() {
+    // What it sends in frames of its own, if it owns every slot and no data frame leaves.
+    std::vector<ReceiptItem> run(Slot first, Slot last = 5000, std::uint64_t deafened = 0) {
         std::vector<ReceiptItem> sent;
-        for (Slot slot = 100; slot < 5000; ++slot) {
-            if (BitWriter out; forwarder.is_due(slot)) {
-                forwarder.compose(slot, bytes_max, out);
+        for (Slot slot = first; slot <= last; ++slot) {
+            forwarder.tend(slot, false);
+            if (BitWriter out; forwarder.next_slot().value_or(slot + 1) <= slot &&
+                               forwarder.write_list(slot, deafened, bytes_max, out)) {
                 EXPECT_LE(out.bytes().size(), bytes_max);
-                ++frames_alone;
-                std::ranges::copy(items_in(out, slot), std::back_inserter(sent));
+                ++frames;
+                BitReader in{out.bytes()};
+                std::ranges::copy(read_receipts(in, {slot}, 3), std::back_inserter(sent));
+                std::ranges::copy(read_acks(in), std::back_inserter(acks_sent));
             }
         }
         return sent;
     }
 
     static constexpr std::size_t bytes_max = 220;
-    int frames_alone = 0;
+    int frames = 0;
+    std::vector<ReceiptAck> acks_sent;
     Routed here;
-    ReceiptForwarder forwarder{here.node.context({}), here.routes};
+    NeighbourIndex best = 0;
+    NeighbourIndex from = 0;
+    ReceiptForwarder forwarder{here.node.context({}), here.routes, Seed{1}};
 };
 
-TEST_F(ReceiptForwarderStory, WhatComesFromFurtherAwayRidesOnAndCostsNoFrameOnceItHasGoneOn) {
-    hear(100, {0, receipt, further});
-    EXPECT_FALSE(forwarder.is_due(105));
-    const ReceiptItems items = ride(105);
-    ASSERT_EQ(items.size(), 1U);
-    EXPECT_EQ(items[0].receipt, receipt);
-    EXPECT_LT(items[0].distance, further);
-    hear(110, {0, receipt, nearer});
-    EXPECT_TRUE(ride(200).empty());
-    EXPECT_TRUE(sent_alone().empty());
+TEST_F(ReceiptForwarderStory, ANextHopSendsItOnAtOnceAndNoMoreOnceItHasGoneFurther) {
+    hear(100, {named()});
+    const std::vector<ReceiptItem> sent = run(101, 101);
+    ASSERT_EQ(sent.size(), 1U);
+    EXPECT_EQ(sent[0].receipt, receipt);
+    EXPECT_LT(sent[0].level, further);
+    EXPECT_EQ(sent[0].next_hops[0], ahead);
+    hear(105, {overheard(nearer, 9)});
+    EXPECT_THAT(run(106), IsEmpty());
+    EXPECT_EQ(frames, 1);
 }
 
-TEST_F(ReceiptForwarderStory, ItDoesNotRunUphillNorThroughALeafThatIsNotNeeded) {
-    hear(100, {0, receipt, nearer});
-    forwarder.set_role({.sends_data = true});
-    hear(100, {0, {.index = 8}, further});
-    EXPECT_TRUE(ride(105).empty());
-    hear(110, {0, {.index = 8}, further, true});
-    EXPECT_EQ(ride(115).size(), 1U);
+TEST_F(ReceiptForwarderStory, OnlyAnAcknowledgementOfThatReceiptFromFurtherOnEndsItsTries) {
+    hear(100, {named()});
+    hear(100, {}, {{name_of(receipt), further}, {1, nearer}});
+    EXPECT_TRUE(forwarder.next_slot());
+    hear(100, {}, {{name_of(receipt), nearer}});
+    EXPECT_FALSE(forwarder.next_slot());
 }
 
-TEST_F(ReceiptForwarderStory, WithNoRideAndNoProgressItSearchesEverWiderAndThenStops) {
+TEST_F(ReceiptForwarderStory, ItsAcknowledgementRidesTwiceAndAnswersARepeatWithNoFrameIfItCan) {
+    hear(100, {named()});
+    hear(101, {overheard(nearer, 9)});
+    for (const Slot slot : {102, 103}) {
+        EXPECT_THAT(ride(slot), ElementsAre(ReceiptAck{name_of(receipt), nearer}));
+    }
+    EXPECT_THAT(ride(104), IsEmpty());
+    hear(120, {named()});
+    EXPECT_EQ(ride(121).size(), 1U);
+    EXPECT_FALSE(forwarder.next_slot());
+    hear(140, {named()});
+    EXPECT_THAT(run(141), IsEmpty());
+    EXPECT_EQ(acks_sent.size(), 1U);
+}
+
+TEST_F(ReceiptForwarderStory, ANodeThatIsNotNamedTakesItIfItIsNearerOrTheHolderHasOftenFailed) {
+    const float own = here.routes.to_console(console).way.distance;
+    hear(100, {overheard(further, own + 0.5F)});
+    EXPECT_FALSE(forwarder.next_slot());
+    hear(120, {overheard(further, own + 0.5F, 3)});
+    EXPECT_GT(forwarder.next_slot(), 123) << "after those that are named";
+}
+
+TEST_F(ReceiptForwarderStory, ItNamesThoseThatCanHearThisSlot) {
+    const NodeId other{4};
+    here.meet_at({}, other, {.consoles = {{9.5F}}});
     ASSERT_TRUE(forwarder.start(console, receipt, 100));
-    const std::vector<ReceiptItem> sent = sent_alone();
-    ASSERT_GT(sent.size(), 3U);
-    EXPECT_LT(sent.size(), 10U);
-    EXPECT_TRUE(sent.back().is_repeat);
-    EXPECT_GT(sent.back().distance, sent.front().distance);
+    EXPECT_EQ(run(100, 100, std::uint64_t{1} << best).at(0).next_hops[0], other);
 }
 
-TEST_F(ReceiptForwarderStory, ItTakesAReceiptBackFromADeadEndButOnlyOnce) {
-    hear(100, {0, receipt, nearer});
-    hear(150, {0, receipt, further, true});
-    EXPECT_EQ(sent_alone().size(), 3U);
-    hear(160, {0, receipt, nearer});
-    hear(170, {0, receipt, further, true});
-    EXPECT_TRUE(sent_alone().empty());
+TEST_F(ReceiptForwarderStory, WithNoProgressItTriesOtherSlotsTooAndThenStops) {
+    ASSERT_TRUE(forwarder.start(console, receipt, 100));
+    Slot slot = 100;
+    for (; !forwarder.borrows_at() && slot < 300; ++slot) {
+        run(slot, slot);
+    }
+    EXPECT_EQ(frames, 3);
+    EXPECT_EQ(run(slot).back().repeats, receipt_tries_max - 1);
+    EXPECT_EQ(frames, receipt_tries_max);
 }
 
-TEST_F(ReceiptForwarderStory, WhereRoomIsScarceOneThatMayBeLostRidesFirst) {
-    forwarder.set_role({.forwarder = true, .sends_data = true, .is_heavy = true});
-    hear(100, {0, receipt, further});
-    hear(101, {0, receipt, nearer});
-    hear(102, {0, {.index = 8}, further});
-    EXPECT_EQ(ride(105).at(0).receipt.index, 8U);
+TEST_F(ReceiptForwarderStory, ATryThatFoundTheCarrierBusyGoesInTheNextSlot) {
+    ASSERT_TRUE(forwarder.start(console, receipt, 100));
+    run(100, 100);
+    forwarder.on_send_skipped();
+    EXPECT_EQ(forwarder.next_slot(), 101);
 }
 
-TEST_F(ReceiptForwarderStory, AConsoleTakesItOnceAndSaysSoToEachRepeat) {
+TEST_F(ReceiptForwarderStory, NoCopyCanCircleOrPassForTheConsolesAnswer) {
+    for (Level level = 4; level > 1; level -= 2) {
+        hear(100, {named(level)});
+        EXPECT_EQ(run(101, 101).at(0).level, level - 1);
+    }
+    hear(102, {named(1)});
+    EXPECT_THAT(run(103), ::testing::Each(::testing::Field(&ReceiptItem::level, 1)));
+}
+
+TEST_F(ReceiptForwarderStory, AConsoleTakesItOnceThoughItIsNotNamedAndSaysSoToEachRepeat) {
     here.node.view.source_indexes[0] = Routed::self;
-    hear(100, {0, receipt, nearer});
-    EXPECT_EQ(ride(101).at(0).distance, 0);
-    hear(120, {0, receipt, nearer, true});
-    EXPECT_EQ(sent_alone().size(), 1U);
+    for (const Slot slot : {100, 120}) {
+        hear(slot, {overheard(nearer, 2)});
+        EXPECT_THAT(run(slot + 1, slot + 1), IsEmpty());
+    }
+    const ReceiptAck arrived{name_of(receipt), 0};
+    EXPECT_THAT(acks_sent, ElementsAre(arrived, arrived));
     EXPECT_EQ(here.node.receipts, std::vector{receipt});
 }
 
-TEST_F(ReceiptForwarderStory, ACopyEndsWhenTheFirstDoesHoweverLateItComes) {
-    const Slot end = receipt_end(100);
-    hear(end - 10, {.receipt = receipt, .distance = further, .end = end});
-    EXPECT_EQ(ride(end - 5).at(0).end, end);
-    EXPECT_TRUE(ride(end + 20).empty());
-}
-
 TEST_F(ReceiptForwarderStory, NoNumberOfOthersMakesItTakeACopyForNew) {
-    hear(100, {0, receipt, further});
-    EXPECT_EQ(ride(101).size(), 1U);
-    hear(102, {0, receipt, nearer});
+    hear(100, {overheard(nearer, 9)});
     for (LogIndex index = 1000; index < 3000; ++index) {
-        hear(102, {0, {.index = index}, nearer});
+        hear(102, {{0, {.index = index}, nearer, {}, 5}});
     }
-    hear(103, {0, receipt, further});
-    EXPECT_TRUE(ride(105).empty());
+    hear(103, {named()});
+    EXPECT_THAT(run(104), IsEmpty());
 }
 
 TEST_F(ReceiptForwarderStory, ItRefusesWhatItHasNoWayOrNoRoomForAndHasRoomAgainLater) {
@@ -142,8 +180,8 @@ TEST_F(ReceiptForwarderStory, ItRefusesWhatItHasNoWayOrNoRoomForAndHasRoomAgainL
     while (forwarder.start(console, {.index = index}, 100)) {
         ASSERT_LT(++index, 1000U);
     }
-    EXPECT_GE(sent_alone().size(), index - 1);
-    EXPECT_LT(frames_alone, 40) << "its own frames are rationed";
+    EXPECT_GE(run(100).size(), index - 1);
+    EXPECT_LT(frames, 170) << "its frames are rationed";
     EXPECT_TRUE(forwarder.start(console, {.index = index}, 5000));
 }
 
