@@ -14,7 +14,8 @@ namespace emberline {
 // node's own slots. Of those nearer that hear a holder, the first to have a slot takes over, and the rest
 // drop their copies as they learn of that. Such acknowledgements ride on data frames.
 //
-// No load of receipts can feed itself: the level falls at every hop, and tries and frames are rationed.
+// No load of receipts can feed itself: tries and frames are rationed, and a receipt leaves the air at a time
+// that it carries.
 class ReceiptForwarder final : public Piggyback {
 public:
     ReceiptForwarder(const TransportContext& context, Routes& routes, Seed seed)
@@ -63,7 +64,7 @@ private:
     };
     using Places = boost::container::static_vector<std::size_t, receipt_items_max>;  // in `records_`
 
-    [[nodiscard]] Record* find_or_add(NodeId console, const TargetReceipt& receipt, Slot slot);
+    [[nodiscard]] Record* find_or_add(NodeId console, const TargetReceipt& receipt, Slot end);
     void hear_item(const Incoming& frame, const ReceiptItem& item);
     [[nodiscard]] std::optional<Slot> first_due(bool is_borrowed) const;
     [[nodiscard]] std::optional<ReceiptItem> next_try(const Record& record, std::uint64_t deafened);
@@ -77,7 +78,8 @@ private:
     NodeId self_;
     Random random_;
     std::vector<Record> records_;  // oldest first
-    Slot price_ = 0;               // of a frame
+    Slot first_end_ = 0;
+    Slot price_ = 0;  // of a frame
     Slot paid_until_ = 0;
     Slot last_sent_ = 0;
 };

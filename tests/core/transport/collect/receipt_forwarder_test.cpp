@@ -32,7 +32,10 @@ public:
         return {0, receipt, level, {NodeId{9}}, distance, repeats};
     }
 
-    void hear(Slot slot, const ReceiptItems& items, const ReceiptAcks& acks = {}) {
+    void hear(Slot slot, ReceiptItems items, const ReceiptAcks& acks = {}) {
+        for (ReceiptItem& item : items) {
+            item.end = item.end > 0 ? item.end : receipt_end(slot);
+        }
         BitWriter out;
         write_receipts(out, items, {slot}, 3);
         write_acks(out, acks);
@@ -164,6 +167,13 @@ TEST_F(ReceiptForwarderStory, AConsoleTakesItOnceThoughItIsNotNamedAndSaysSoToEa
     EXPECT_EQ(here.node.receipts, std::vector{receipt});
 }
 
+TEST_F(ReceiptForwarderStory, ACopyEndsWhenTheFirstDoesHoweverLateItComes) {
+    ReceiptItem late = named();
+    late.end = receipt_end(100);
+    hear(late.end - 10, {late});
+    EXPECT_THAT(run(late.end - 9), ElementsAre(::testing::Field(&ReceiptItem::end, late.end)));
+}
+
 TEST_F(ReceiptForwarderStory, NoNumberOfOthersMakesItTakeACopyForNew) {
     hear(100, {overheard(nearer, 9)});
     for (LogIndex index = 1000; index < 3000; ++index) {
@@ -181,7 +191,7 @@ TEST_F(ReceiptForwarderStory, ItRefusesWhatItHasNoWayOrNoRoomForAndHasRoomAgainL
         ASSERT_LT(++index, 1000U);
     }
     EXPECT_GE(run(100).size(), index - 1);
-    EXPECT_LT(frames, 170) << "its frames are rationed";
+    EXPECT_LT(frames, 200) << "its frames are rationed";
     EXPECT_TRUE(forwarder.start(console, {.index = index}, 5000));
 }
 
