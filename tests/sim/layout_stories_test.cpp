@@ -1,5 +1,7 @@
 // Shapes of field on which other meshes have failed.
+#include "scenario/geometry.h"
 #include "sim/stories.h"
+#include "sim/swarm/draw.h"
 
 namespace emberline {
 namespace {
@@ -37,6 +39,36 @@ SEEDED_STORY(LayoutStory, AFifthOfTheLinksAreOneWayAndAHilltopHearsFew) {
     }
     add_load(scenario, nodes(1, 12), 3, 0s, 30s);
     figure("everywhere_p99_s", play(scenario, 45s).everywhere.p99);
+}
+
+SEEDED_STORY(LayoutStory, AStagingYardDoesNotStarveItsRoad) {
+    std::vector<Point> places = yard_of(60);
+    for (int post = 11; post >= 0; --post) {
+        places.push_back({0.82 + post / 4.0, post % 2 * 0.2});
+    }
+    std::swap(places[0], places[60]);  // a console at the road's end
+    Scenario scenario = field(places, 4);
+    add_load(scenario, nodes(1, 4), 3, 0s, 30s);
+    figure("everywhere_p99_s", play(scenario, 45s).everywhere.p99);
+}
+
+SEEDED_STORY(LayoutStory, TwoConsolesOnHillsHoldNobodyUp) {
+    std::vector<Point> places = grid_of(144);
+    Random random{Seed{1}};
+    shuffle(random, places);
+    Scenario scenario = field(places, 12);
+    list_links(scenario);
+    for (const ScenarioNode& high : std::span{scenario.nodes}.first(2)) {
+        for (const ScenarioNode& other : std::span{scenario.nodes}.subspan(2)) {
+            const double ranges = distance_m(high.place, other.place) / layout_range_m;
+            if (ranges > 1 && ranges <= 4) {
+                scenario.radio.links->push_back({high.id, other.id, 0.3});
+                scenario.radio.links->push_back({other.id, high.id, 0.3});
+            }
+        }
+    }
+    add_load(scenario, nodes(1, 12), 5, 0s, 20s);
+    figure("everywhere_p99_s", play(scenario, 35s).everywhere.p99);
 }
 
 TEST(LayoutStory, SixHundredNodesArePoweredInOneYard) {

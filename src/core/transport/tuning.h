@@ -17,11 +17,21 @@ struct LinkProfile {
     float backlog_weight = 0;   // the less the air holds, the less a full pipeline does
     float rate_memory_s = 0;    // for each console to stamp a few times
     float rows_per_hunger = 0;  // by which a node must lag to ask for one more share of the slots
+    int burst =
+        0;  // commands that may leave at once. The slower the pace, the longer a chance cluster would wait
 };
 
-inline constexpr LinkProfile clean_links{
-    .is_weak = false, .pace_max = 33, .backlog_weight = 1, .rate_memory_s = 1, .rows_per_hunger = 4};
-inline constexpr LinkProfile weak_links{
-    .is_weak = true, .pace_max = 14, .backlog_weight = 2, .rate_memory_s = 3, .rows_per_hunger = 2};
+inline constexpr LinkProfile clean_links{.is_weak = false,
+                                         .pace_max = 33,
+                                         .backlog_weight = 1,
+                                         .rate_memory_s = 1,
+                                         .rows_per_hunger = 4,
+                                         .burst = 2};
+inline constexpr LinkProfile weak_links{.is_weak = true,
+                                        .pace_max = 14,
+                                        .backlog_weight = 2,
+                                        .rate_memory_s = 3,
+                                        .rows_per_hunger = 2,
+                                        .burst = 4};
 
 }  // namespace emberline

@@ -39,7 +39,8 @@ float Neighbours::remembered_share() const {
 
 // Where nodes stand close a list is partial, so its sender is taken to hear whom this node hears. Otherwise
 // the slots of those left out would seem to be free. But forwarders are listed first, and while they are few
-// a link from one is not assumed to work: that would hide a gap in the backbone.
+// a link from one is not assumed to work: that would hide a gap in the backbone. Nor is one
+// from an outsider, whose own list is whole.
 void Neighbours::complete(Hello& hello, const Neighbour& sender) const {
     if (hello.crowded) {
         std::erase_if(hello.links,
@@ -47,8 +48,8 @@ void Neighbours::complete(Hello& hello, const Neighbour& sender) const {
     }
     const bool are_few = std::ranges::count_if(table_, &Neighbour::is_forwarder) <= few_forwarders;
     for (const Neighbour& other : table_) {
-        if (other.slots() != 0 && other.id != sender.id && hello.links.size() < neighbours_max &&
-            hello.link_from(other.id) == nullptr) {
+        if (other.slots() != 0 && other.id != sender.id && other.hello->may_hear(sender.id) &&
+            hello.links.size() < neighbours_max && hello.link_from(other.id) == nullptr) {
             Link& link = hello.links.emplace_back(link_from(other));
             link.quality = other.is_forwarder() && are_few ? 0 : link.quality;
         }

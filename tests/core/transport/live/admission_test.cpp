@@ -147,6 +147,16 @@ TEST(Admission, OnWeakLinksLongCommandsGatherSpeedAsShortOnesDo) {
     EXPECT_GT(own[0].count * fragments, 6 * 60);
 }
 
+TEST(Admission, OnWeakLinksAQuietConsolesFirstFourCommandsLeaveAtOnce) {
+    Admission console{start_of(0)};
+    console.note_progress(0, {.links = weak_links});
+    int admitted = 0;
+    for (Slot slot = 1000; slot < 1020; ++slot) {
+        admitted += console.admit(start_of(slot), slot, 0) ? 1 : 0;
+    }
+    EXPECT_EQ(admitted, 4);
+}
+
 TEST(Admission, TheWorstBacklogStillLetsATrickleOut) {
     const Consoles held{{greedy}, {.backlog = 5000, .commit_point_age = 4s, .intake = 30}};
     EXPECT_GT(held.total(), 0.2);

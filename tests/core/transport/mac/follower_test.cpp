@@ -155,6 +155,44 @@ TEST(Follower, NobodyAtTheEdgeOfACrowdTakesItselfForAHill) {
     }
 }
 
+TEST(Follower, AConsoleClaimsSlotsOnAHillAndGivesThemUpBelow) {
+    constexpr int console = 60;
+    int reach = console;
+    Field field{console + 1, [&](int sender, int listener) {
+                    const auto [low, high] = std::minmax(sender, listener);
+                    return high == console ? low < reach : std::abs(sender / 2 - listener / 2) <= 2;
+                }};
+    field.members[console] = {{Field::id_of(console), true}, {field.now, true, Seed{1}}};
+    field.run_for(settling);
+    EXPECT_EQ(field.members[console].said.hearing, Hearing::swamped);
+    reach = 12;
+    field.run_for(60s, {.in_service = true});
+    EXPECT_EQ(field.members[console].said.hearing, Hearing::usual);
+}
+
+TEST(Follower, ACrowdLeavesAnOutsiderAWayInAndItsDoorForwards) {
+    constexpr int door = 7;
+    constexpr int outsider = 70;
+    Field field{outsider + 1, [](int sender, int listener) {
+                    return std::max(sender, listener) < outsider || std::min(sender, listener) == door;
+                }};
+    field.run_for(settling);
+    EXPECT_TRUE(field.members[door].said.door);
+    EXPECT_TRUE(field.forwards(door));
+    for (int index = 0; index < outsider; ++index) {
+        EXPECT_EQ(field.members[index].presence.schedule().slots & entrance_slots, 0) << index;
+    }
+    EXPECT_EQ(field.members[outsider].presence.claims().barred(), 0);
+}
+
+TEST(Follower, ACrowdWithNoOutsiderKeepsAllItsSlots) {
+    Field field{70, testing::in_a_yard};
+    field.run_for(settling);
+    for (const testing::Member& member : field.members) {
+        EXPECT_EQ(member.presence.claims().barred(), 0);
+    }
+}
+
 TEST(Follower, AHalfDeafNodeIsNotCountedOnAndClaimsNothing) {
     Field field = field_with(20, {});
     field.loss = [](int listener) { return listener == 10 ? 0.9 : 0.3; };

@@ -417,6 +417,17 @@ TEST(CatchUp, ABurstAfterALullIsNoCutIfTheRowsNameAllThatIsMissing) {
     EXPECT_TRUE(LaggingNode{}.asks_within(2s, 25, 3));
 }
 
+TEST(CatchUp, ABurstThatEndsASilenceIsNoHeal) {
+    const auto asks_after_rows_for = [](Duration time) {
+        LaggingNode quiet;
+        quiet.now += 8s;
+        EXPECT_FALSE(quiet.asks_within(time, 0, 30));
+        return quiet.asks_within(500ms, 25, 30);
+    };
+    EXPECT_FALSE(asks_after_rows_for(1200ms));
+    EXPECT_TRUE(asks_after_rows_for(100ms));
+}
+
 TEST(CatchUp, ANodeThatRowsKeepReachingLagsTwiceAsFarBeforeItLeaps) {
     LaggingNode fed;
     EXPECT_FALSE(fed.asks_within(3s, 25, 30));
