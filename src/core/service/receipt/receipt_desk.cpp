@@ -4,6 +4,7 @@
 
 #include "core/base/deadline.h"
 
+#include "core/base/dbg.h"  // DBG
 namespace emberline {
 
 namespace {
@@ -14,6 +15,7 @@ bool raise(CommandUpdate& progress, Receipt& receipt, const ReceiptSheet& sheet,
     const ReceiptState heard = receipt_for(sheet, progress.index.value());
     const bool moves = receipt.state < ReceiptState::done && heard > receipt.state;
     if (moves) {
+DBG("RA %d %d %d %d", (int)*progress.index, (int)receipt.target, (int)heard, !sheet.macs.empty());  // DBG
         receipt.state = heard == ReceiptState::done && is_disputed ? ReceiptState::disputed : heard;
     }
     // A reason can come after its failure.

@@ -7,6 +7,7 @@
 #include "core/replica/order/watermarks.h"
 #include "core/service/command/command_body.h"
 
+#include "core/base/dbg.h"  // DBG
 namespace emberline {
 
 namespace {
@@ -132,6 +133,7 @@ bool ReceiptWriter::is_anothers(LogIndex index, NodeId console) const {
 
 Duration ReceiptWriter::note(const Entry& entry, TargetReceipt::Word word) {
     const auto id = static_cast<std::uint16_t>(host_.self);
+DBG("D %d %d %d %d", (int)entry.index, id, (int)word, (int)entry.console);  // DBG
     unsent_[entry.index] = word;
     if (unsent_.size() > scan_entries_max) {
         unsent_.erase(unsent_.begin());

@@ -1,5 +1,6 @@
 #include "core/transport/send/collector.h"
 
+#include "core/base/dbg.h"  // DBG
 namespace emberline {
 
 namespace {
@@ -15,6 +16,13 @@ constexpr float free_air_rate = 3;
 // A receipt waits for the flash that let its target deliver.
 constexpr Slot flash_passing = 12;
 
+float harmed(const Neighbours& neighbours, Slot slot) {
+    float n = 0, all = 0;
+    for (NeighbourIndex at = 0; at < neighbours.table().size(); ++at) {
+        if (neighbours.table()[at].is_listed()) { ++all; n += has_slot(neighbours.reach().served[at] | neighbours.reach().jammed[at], slot); }
+    }
+    return n / std::max(1.F, all);
+}
 void pad(BitWriter& out) {
     out.raw(Bytes(padded_bytes - std::min(padded_bytes, out.bytes().size())));
 }
@@ -42,7 +50,7 @@ Collector::Collector(const TransportContext& context, FrameWriter& frames, Live&
       asker_(order_, frames.link().neighbours(), live.buffer(), random_.split()),
       convergecast_(context, {frames.link().neighbours(), routes, unicasts_, flash_, live.buffer(),
                               live.rate_estimator()}),
-      receipts_(context, routes),
+      receipts_(context, routes, Seed{static_cast<std::uint64_t>(context.boot)}),
       can_give_way_(context.config.radio.turnaround + carrier_window <= delay_step) {
     live.set_rider(receipts_);
 }
@@ -87,7 +95,7 @@ bool Collector::hear(Incoming& frame) {
     follow_view();
     const FrameContext context{slot, frame.head.committed_messages};
     if (kind == UnicastKind::receipts) {
-        receipts_.hear(frame);
+        receipts_.hear_list(frame);
     } else if (kind == UnicastKind::hop) {
         const UnicastFrame hop = read_unicast(in, context, order_.membership());
         if (in.ok() && hop.unicast && hop.id.target.is_console) {
@@ -139,10 +147,11 @@ void Collector::tend(Instant now, Slot slot) {
     order_.set_watermarks_delay(outlook.patience.value_or(Duration{}));
     is_air_free_ = can_give_way_ && (outlook.patience ? !outlook.has_failed
                                                       : live_.rate_estimator().is_below(now, free_air_rate));
-    receipts_.set_role({presence_.schedule().forwarder, !is_air_free_, live_.regime().load.heavy});
+    receipts_.set_air(is_air_free_ && KNOB("FREEB", 0) ? ReceiptForwarder::Air::free : live_.regime().load.heavy ? ReceiptForwarder::Air::heavy : ReceiptForwarder::Air::busy);
     for (const auto& [index, unicast] : unicasts_.take_given_up()) {
         const std::vector<NodeId>& consoles = order_.membership().source_indexes;
         if (const auto* const receipt = std::get_if<TargetReceipt>(&unicast)) {
+DBG("RG %d %d %d", (int)receipt->index, receipt->place, (int)frames_.origin_at(slot).node);  // DBG
             std::ignore = index < consoles.size() && receipts_.start(consoles[index], *receipt, slot);
         } else if (const auto hub = routes_.hub(); hub && std::holds_alternative<ClockUnicast>(unicast)) {
             unicasts_.start({*hub}, unicast, slot);
@@ -167,6 +176,8 @@ bool Collector::unicast(Slot slot, NodeId console, const TargetReceipt& receipt)
     const auto index = order_.membership().source_index_of(console);
     const bool fits_a_hop =
         length_class_of(receipt, slot) < unicast_shapes / unicast_parts;  // a long state may not
+DBG("R0 %d %d %d %d %.1f %d", (int)receipt.index, receipt.place, (int)frames_.origin_at(slot).node, is_air_free_, routes_.to_console(console).way.distance, live_.regime().load.heavy);  // DBG
+    if (!KNOB("ANY", 1)) return receipts_.start(console, receipt, slot + (is_air_free_ ? flash_passing : 0));
     if (!is_air_free_ || !index || !fits_a_hop || routes_.to_console(console).next_hops.front() == no_node) {
         return receipts_.start(console, receipt, slot);
     }
@@ -184,12 +195,13 @@ bool Collector::refresh_routes(Slot slot) {
     return is_news;
 }
 
+bool Collector::borrows() const { return receipts_.next_slot() && ((is_air_free_ && KNOB("FREEB", 0)) || KNOB("BORROW", 0) > 1 || (KNOB("BORROW", 0) > 0 && !live_.regime().load.heavy)); }
 std::optional<Slot> Collector::borrows_at(Instant /*now*/, Slot first) const {
     std::optional<Slot> next;
     const auto answer =
         asker_.answer() && asker_.answer()->due >= first ? std::optional{asker_.answer()->due} : std::nullopt;
     for (const auto slot :
-         {convergecast_.next_slot(), unicasts_.next_slot(), flash_.next_slot(), asker_.asks_at(), answer}) {
+         {convergecast_.next_slot(), unicasts_.next_slot(), flash_.next_slot(), asker_.asks_at(), answer, receipts_.next_slot(!borrows())}) {
         next = slot && (!next || *slot < *next) ? slot : next;
     }
     return next;
@@ -215,7 +227,7 @@ std::optional<Bid> Collector::offer(const Turn& turn) {
             return Bid{priority::pressing - 1, [this, slot] { return write_ask(slot); }};
         }
     }
-    if (turn.access != Access::borrowed && receipts_.is_due(slot)) {
+    if (receipts_.next_slot(turn.access == Access::borrowed && !borrows()).value_or(slot + 1) <= slot) {
         return Bid{priority::pressing - 1, [this, &turn] { return write_receipts(turn); }};
     }
     return std::nullopt;
@@ -228,6 +240,7 @@ void Collector::on_send_skipped(Instant /*now*/) {
             unicasts_.on_send_skipped();
             break;
         case UnicastKind::receipts:
+            receipts_.on_send_skipped();
             break;
         case UnicastKind::flash:
             flash_.on_send_skipped();
@@ -278,17 +291,27 @@ Send Collector::write_hop(Slot slot, const AnypathForwarder::Turn& hop) {
     write_unicast(out, context_at(slot), hop.frame);
     const Send send{frames_.link().seal(origin, hop.delay_steps, out.bytes(), hop.frame.id.target.is_console),
                     Purpose::unicast};
+{auto* r = hop.frame.unicast ? std::get_if<TargetReceipt>(&*hop.frame.unicast) : nullptr; DBG("H %d %d %d %d %d %d %d %.1f %d", hop.frame.unicast ? (int)hop.frame.unicast->index() : -1, (int)origin.node, (int)hop.frame.id.serial, r ? (int)r->index : 0, r ? r->place : 0, (int)send.transmission.frame.size(), (int)hop.frame.level, hop.frame.distance, (int)hop.frame.id.target.is_console);}  // DBG
     unicasts_.note_air_time(air_time(send.transmission.frame.size()));
     return sensing(send, hop.senses);
 }
 
 Send Collector::write_receipts(const Turn& turn) {
     const Origin origin = frames_.origin_at(turn.slot);
-    BitWriter out = begin(UnicastKind::receipts, turn.slot, receipts_delay_steps);
-    receipts_.compose(turn.slot, bytes_max_after(origin, receipts_delay_steps), out);
+    const unsigned steps = turn.is_own() ? 1 : 2 + random_.below(KNOB("STEPS", 3));
+    BitWriter out = begin(UnicastKind::receipts, turn.slot, steps);
+DBG("RF %d", (int)origin.node);  // DBG
+    std::uint64_t deafened = 0;
+    const Neighbours& neighbours = frames_.link().neighbours();
+    for (NeighbourIndex at = 0; at < neighbours.table().size() && !is_air_free_ && KNOB("CLEAN", 1); ++at) {
+        const Reach& reach = neighbours.reach();
+        const SlotSet taken = live_.regime().uses_every_slot ? reach.contested[at] : reach.served[at] | reach.jammed[at];
+        deafened |= has_slot(taken, turn.slot) ? std::uint64_t{1} << at : 0;
+    }
+    receipts_.compose(turn.slot, deafened, bytes_max_after(origin, steps), out);
     pad(out);
     // The full label, since a console that has just driven up may not know this node.
-    return sensing({frames_.link().seal(origin, receipts_delay_steps, out.bytes(), true), Purpose::unicast},
+    return sensing({frames_.link().seal(origin, steps, out.bytes(), true), Purpose::unicast},
                    !turn.is_own());
 }
 

@@ -37,6 +37,7 @@ private:
     [[nodiscard]] BitWriter begin(UnicastKind kind, Slot slot, unsigned delay_steps);
     [[nodiscard]] Send write_hop(Slot slot, const AnypathForwarder::Turn& hop);
     void follow_view();
+    bool borrows() const;
     [[nodiscard]] FrameContext context_at(Slot slot) const;
     [[nodiscard]] Send write_flash(Slot slot, unsigned delay_steps);
     [[nodiscard]] Send write_ask(Slot slot);
