@@ -48,13 +48,12 @@ Collector::Collector(const TransportContext& context, FrameWriter& frames, Live&
       routes_(routes),
       live_sender_(live_sender),
       random_(seed),
-      unicasts_(routes, context.config.id, random_.split()),
+      unicasts_(routes, context.config.id, random_.split(), context.config.radio.turnaround),
       flash_(frames.link().neighbours()),
       asker_(order_, frames.link().neighbours(), live.buffer(), random_.split()),
       convergecast_(context, {frames.link().neighbours(), routes, unicasts_, flash_, live.buffer(),
                               live.rate_estimator()}),
-      receipts_(context, routes, Seed{static_cast<std::uint64_t>(context.boot)}),
-      can_give_way_(context.config.radio.turnaround + carrier_window <= delay_step) {
+      receipts_(context, routes, Seed{static_cast<std::uint64_t>(context.boot)}) {
     live.set_rider(receipts_);
 }
 
@@ -154,8 +153,9 @@ void Collector::tend(Instant now, Slot slot) {
     const Outlook outlook = convergecast_.outlook(slot);
     live_.expect(outlook);
     order_.set_watermarks_delay(outlook.patience.value_or(Duration{}));
-    is_air_free_ = can_give_way_ && (outlook.patience ? !outlook.has_failed
-                                                      : live_.rate_estimator().is_below(now, free_air_rate));
+    is_air_free_ =
+        unicasts_.can_give_way() &&
+        (outlook.patience ? !outlook.has_failed : live_.rate_estimator().is_below(now, free_air_rate));
     receipts_.tend(slot, live_.regime().load.heavy);
     for (const auto& [index, unicast] : unicasts_.take_given_up()) {
         const std::vector<NodeId>& consoles = order_.membership().source_indexes;

@@ -58,7 +58,6 @@ private:
     std::optional<ViewNumber> view_;
     bool in_use_ = false;
     bool is_air_free_ = false;
-    bool can_give_way_;
     UnicastKind sent_{};
     Slot spoke_ = 0;
     Slot routes_refreshed_ = 0;

@@ -19,7 +19,8 @@ constexpr Target parent{1, true};
 class CollectionStory : public ::testing::Test {
 public:
     CollectionStory() {
-        decide(stamp - 10);
+        decide(stamp - 20);
+        decide(stamp - 10);  // by now the wait is no news
         arrive(stamp);
         start = plan.start_after(0).value();
     }
@@ -81,6 +82,30 @@ TEST_F(CollectionStory, AnUrgentStampACrowdOfMessagesOrALullCutsTheWaitShort) {
     EXPECT_LT(plan.start_after(0), stamp + 4000 + wait / 2);
 }
 
+TEST_F(CollectionStory, ANodeThatTookPartLateIsInStepForTheNext) {
+    arrive(start + 3);
+    arrive(start + 43);
+    EXPECT_EQ(plan.start_after(start), step_at_or_after(start + 3 + wait));
+    EXPECT_EQ(plan.start_after(start + 24), plan.start_after(start));
+}
+
+TEST_F(CollectionStory, ANewWaitMovesNoStartThatMayComeBeforeAllHaveHeardOfIt) {
+    decide(start - 100);
+    arrive(start - 99);
+    const auto soon = plan.start_after(0);
+    plan.follow({{.tally = {start - 1, 0}}, 2 * wait_steps});
+    EXPECT_EQ(plan.start_after(0), soon);
+
+    here.node.known.stable = start;
+    arrive(start + 1);
+    EXPECT_EQ(plan.start_after(0), step_at_or_after(start + 1 + 2 * wait));
+}
+
+TEST_F(CollectionStory, ASlightChangeOfTheWaitIsNotAnnounced) {
+    EXPECT_EQ(plan.steadied(wait_steps + 1), wait_steps);
+    EXPECT_EQ(plan.steadied(wait_steps - 5), wait_steps - 5);
+}
+
 // A relay puts off its NACKs until the outcome, so that time must not recede while it lacks rows.
 TEST_F(CollectionStory, AMessageThatIsHereOnlyInPartFixesTheExpectedStart) {
     decide(start);
@@ -125,7 +150,7 @@ public:
     std::vector<UnicastFrame> run_until(Slot until) {
         return run(until, [&](Reminder& reminder) {
             here.node.known.sources[0] = {step_at_or_before(slot), count};
-            clocks.tend(reminder, 0, 0);
+            clocks.tend(reminder, 0);
         });
     }
 
@@ -160,6 +185,15 @@ TEST_F(ConsoleStory, AClockThatCameLateGoesOnAloneAndIsWaitedForNextTime) {
     const ClockUnicast load = load_of(run_until(next + 13), parent);
     ASSERT_EQ(load.clocks.size(), 2U);
     EXPECT_EQ(load.clocks[1].watermark, (Watermark{next, 0})) << "a message since the start is left out";
+}
+
+TEST_F(ConsoleStory, AYoungMessageComesWithTheWatermarkBeforeItAndAnOldOneDoesNot) {
+    run_until(start - 40);
+    count = 1;
+    const SourceClock own = load_of(run_until(start + 100), parent).clocks.at(0);
+    EXPECT_EQ(own.watermark, (Watermark{start, 1}));
+    EXPECT_EQ(own.earlier, (Watermark{start - 48, 0}));
+    EXPECT_FALSE(load_of(run_until(start + 300), parent).clocks.at(0).earlier);
 }
 
 TEST_F(ConsoleStory, ItsOwnClockComingBackShowsALoopAndAllGoToTheHub) {
@@ -236,8 +270,7 @@ public:
         hub.take({{{index, {slot, 0}}}}, slot);
     }
 
-    CollectionWait collection_wait{600};
-    Hub hub{here.node, here.routes, plan, unicasts, collection_wait, 0};
+    Hub hub{here.node, here.routes, plan, unicasts, 0};
     std::vector<VoteUnicast> votes;
 };
 
@@ -264,7 +297,6 @@ TEST_F(HubStory, ItOpensOneVoteOnceAllClocksHaveComeAndAgainOnlyIfThatSeemsLost)
     run_until(start + 50);
     ASSERT_EQ(votes.size(), 1U);
     EXPECT_EQ(votes[0].votes.tally, here.node.known.holding);
-    EXPECT_GT(votes[0].wait_steps, 0U);
     run_until(start + 200);
     EXPECT_GT(votes.size(), 1U);
 }

@@ -15,7 +15,7 @@ public:
             now += gap;
             rate.count(now, 1);
             if (hears_outcomes) {
-                use.hear_outcome(slot(), slots_in(1s));
+                use.hear_outcome(slot(), slots_in(wait));
             }
             use.judge(now, slot(), true, backlog);
         }
@@ -23,6 +23,7 @@ public:
 
     [[nodiscard]] Slot slot() const { return slots_in(now.time_since_epoch()); }
 
+    Duration wait = 1s;
     Instant now;
     RateEstimator rate{now};
     CollectionUse use{rate};
@@ -37,6 +38,14 @@ TEST_F(CollectionUseStory, AtAMiddlingLoadANodeDoesAsTheHubsOutcomesShow) {
     EXPECT_FALSE(use.is_trusted());
     carry(4.4, 1s, true);
     EXPECT_TRUE(use.is_trusted());
+}
+
+TEST_F(CollectionUseStory, ALongWaitEndsThemAtALowerLoad) {
+    carry(3.6, 60s, true);
+    EXPECT_TRUE(use.is_trusted());
+    wait = 3s;
+    carry(3.6, 30s, true);
+    EXPECT_FALSE(use.is_running(slot()));
 }
 
 TEST_F(CollectionUseStory, ABusyLoadEndsThemAndTheyStartAgainBeforeTheyAreTrusted) {

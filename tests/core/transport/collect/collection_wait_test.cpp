@@ -16,10 +16,10 @@ struct Follower {
             commit_point = {commit_point.through + gap / stamp_tick, commit_point.messages + 1};
             wait.follow(commit_point);
         }
-        return afford(0, usual_balance);
+        return afford(usual_balance);
     }
 
-    Duration afford(Stamp now, float balance) { return wait.afford(now, balance) * clock_step * stamp_tick; }
+    Duration afford(float balance) const { return wait.afford(balance) * clock_step * stamp_tick; }
 
     CollectionWait wait{600};
     Tally commit_point;
@@ -27,18 +27,12 @@ struct Follower {
 
 TEST(CollectionWait, AtOneCommandASecondSeveralShareACollectionAndAtHigherRatesTheyWaitLess) {
     const Duration slow = Follower{}.follow(1s, 60);
-    EXPECT_GT(slow, 2s);
-    EXPECT_LT(Follower{}.follow(250ms, 240), slow / 2);
-}
-
-TEST(CollectionWait, ASlightChangeIsNotAnnounced) {
-    Follower follower;
-    const Duration usual = follower.follow(1s, 60);
-    EXPECT_EQ(follower.afford(0, usual_balance + 0.5F), usual);
+    EXPECT_GT(slow, 1500ms);
+    EXPECT_LT(Follower{}.follow(250ms, 240), slow * 2 / 3);
 }
 
 TEST(CollectionWait, ALoneCommandDoesNotWaitForCompanyThatIsNotComing) {
-    const Duration least = Follower{}.afford(0, usual_balance);
+    const Duration least = Follower{}.afford(usual_balance);
     EXPECT_EQ(Follower{}.follow(10s, 20), least);
 
     Follower after_lull;
@@ -57,31 +51,26 @@ TEST(CollectionWait, ACommitPointThatMovesWithoutMessagesChangesNothing) {
     Follower follower;
     const Duration before = follower.follow(1s, 60);
     follower.wait.follow({follower.commit_point.through + 5000, follower.commit_point.messages});
-    EXPECT_EQ(follower.afford(0, usual_balance), before);
+    EXPECT_EQ(follower.afford(usual_balance), before);
 }
 
-TEST(CollectionWait, SavingsShortenItAndAStandingDebtOrASmallMeshLengthenIt) {
+TEST(CollectionWait, SavingsShortenItAndADebtOrASmallMeshLengthenIt) {
     Follower follower;
     const Duration usual = follower.follow(1s, 60);
-    EXPECT_LT(follower.afford(0, 10), usual / 2);
-    EXPECT_LT(follower.afford(0, -14), usual * 1.3);
-    Duration in_debt{};
-    for (Stamp now = 0; now < 2min / stamp_tick; now += 3s / stamp_tick) {
-        in_debt = follower.afford(now, -14);
-    }
-    EXPECT_GT(in_debt, usual * 1.5);
+    EXPECT_LT(follower.afford(10), usual * 2 / 3);
+    EXPECT_GT(follower.afford(-14), usual * 1.5);
     EXPECT_GT(Follower{.wait = CollectionWait{150}}.follow(1s, 60), usual * 1.5);
 }
 
-TEST(CollectionWait, ADeepDebtThatStandsTriplesEvenAShortWait) {
+TEST(CollectionWait, ADeepDebtTriplesEvenAShortWait) {
     Follower follower;
-    follower.follow(330ms, 180);
-    const Duration at_first = follower.afford(0, -30);
-    Duration later{};
-    for (Stamp now = 0; now < 2min / stamp_tick; now += 2s / stamp_tick) {
-        later = follower.afford(now, -30);
-    }
-    EXPECT_GT(later, 3 * at_first);
+    const Duration usual = follower.follow(330ms, 180);
+    EXPECT_GT(follower.afford(-30), 3 * usual);
+}
+
+TEST(CollectionWait, TheLastVoterHasAsMuchSayAsAllBeforeIt) {
+    EXPECT_EQ(CollectionWait::blend(0, 20), 20U);
+    EXPECT_EQ(CollectionWait::blend(20, 80), 40U);
 }
 
 }  // namespace

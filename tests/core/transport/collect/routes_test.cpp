@@ -47,10 +47,12 @@ TEST(Routes, NoUnicastIsHandedToAPassingConsoleOrOverAOneWayLink) {
     EXPECT_EQ(here.routes.to_voter(0).next_hops, NextHops{far});
 }
 
-TEST(Routes, TheHubIsTheLeastRemoteVoterAndAVoteGoesOnToTheNearest) {
+TEST(Routes, TheHubIsTheFirstVoterOrAfterAFailureTheLeastRemoteAndAVoteGoesOnToTheNearest) {
     Routed here;
     here.meet(near, {{2, 9}, {12, 5}, {6, 7}});
     here.routes.refresh();
+    EXPECT_EQ(here.routes.hub(), 0);
+    here.routes.name_hub(std::nullopt);
     EXPECT_EQ(here.routes.hub(), 1);
     EXPECT_EQ(here.routes.nearest_outside(0b000), 0);
     EXPECT_EQ(here.routes.nearest_outside(0b001), 2);

@@ -46,18 +46,14 @@ TEST(Unicast, ItKeepsItsNameLevelAndNextHops) {
 
 TEST(Unicast, EachLoadComesBackExactlyHoweverOldOrEarly) {
     for (const Stamp stamp : {Stamp{0}, origin.slot - 40, origin.slot + 100'000}) {
-        const ClockUnicast clocks{{{31, {stamp, 3'000'000'000}}, {0, {origin.slot - 8, 0}}}, -balance_max};
+        const ClockUnicast clocks{
+            {{31, {stamp, 3'000'000'000}}, {0, {origin.slot - 8, 3}, {{origin.slot - 72, 1}}}}};
         EXPECT_EQ(carried_load(clocks), clocks);
         const VoteUnicast vote{{{stamp, 77}, 0b100010011, stamp / 2, true, 77}, wait_steps_max};
         EXPECT_EQ(carried_load(vote), vote);
         EXPECT_EQ(carried_load(HeldUnicast{8, stamp}), (HeldUnicast{8, stamp}));
         EXPECT_EQ(carried_load(CallUnicast{8, stamp}), (CallUnicast{8, stamp}));
     }
-}
-
-TEST(Unicast, ABalancePastItsFieldIsCutOffAndDoesNotWrap) {
-    EXPECT_EQ(carried_load(ClockUnicast{{{}}, 1000}).balance, balance_max);
-    EXPECT_EQ(carried_load(ClockUnicast{{{}}, -1000}).balance, -balance_max);
 }
 
 TEST(Unicast, ASourceIndexOrVoterIndexThatTheViewLacksIsMalformed) {

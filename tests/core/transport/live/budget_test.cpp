@@ -38,10 +38,17 @@ TEST_F(BudgetTest, WhatAFaultCostAtOneCommandASecondIsPaidBackInFull) {
     const float before = budget_.balance();
     budget_.pay(300, neighbours);
     EXPECT_NEAR(budget_.balance(), before - 30, 0.01);
-    run(160, 1s, 3);
+    run(125, 1s, 3);
     EXPECT_LT(budget_.balance(), 0);
     run(25, 1s, 3);
     EXPECT_GT(budget_.balance(), 0);
+}
+
+TEST_F(BudgetTest, ANodeThatPaysForMoreNodesEarnsForThemToo) {
+    Budget dense{now_, true};
+    dense.earn(10, true, 2);
+    budget_.earn(20, true);
+    EXPECT_FLOAT_EQ(dense.balance(), budget_.balance());
 }
 
 TEST_F(BudgetTest, NeitherSavingsNorDebtsGrowWithoutEnd) {
