@@ -511,7 +511,7 @@ TEST_F(VerdictAtPresent, AConsoleThatSkippedNoOrderCallsItsCommandAccepted) {
     EXPECT_EQ(log_at(gate).back().verdict, Verdict::applies);
 }
 
-TEST_F(VerdictAtPresent, AConsoleThatMissedItsRevocationCallsNoCommandAccepted) {
+TEST_F(VerdictAtPresent, AConsoleThatMissedItsRevocationTellsOfNoSuccess) {
     office.sign(new_console);
     // Without the pages of a key, nobody keeps the old unit out of the view.
     const std::vector<Bytes> order{office.bundle_for(node(2)).orders.open.front()};
@@ -520,9 +520,13 @@ TEST_F(VerdictAtPresent, AConsoleThatMissedItsRevocationCallsNoCommandAccepted) 
     lengthen_log();
     mesh.act(ActionKind::wipe_disk, node(2));
     mesh.boot(node(2));
-    EXPECT_FALSE(is_accepted_soon(send(node(2), {gate})));
+    // The order may reach it before or after its admission. If the command goes out, all must call it forged.
+    const Mesh::Label label = send(node(2), {gate});
+    const bool went_out = is_accepted_soon(label);
+    EXPECT_EQ(progress_of(label).verdict == Verdict::forged, went_out);
+    mesh.run_for(20s);
     EXPECT_EQ(mesh.submitted().at(send(node(2), {gate})).refusal, Refusal::revoked);
-    EXPECT_EQ(log_at(gate).back().console, node(1));
+    EXPECT_EQ(verdicts_after_order(gate, node(2)), std::vector(went_out ? 1 : 0, Verdict::forged));
 }
 
 TEST_F(VerdictAtPresent, AConsoleThatSkippedAnothersOrderCallsItsCommandAccepted) {

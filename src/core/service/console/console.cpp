@@ -47,6 +47,17 @@ void take_targets_from(const Entry& entry, CommandUpdate& progress) {
     }
 }
 
+// A target that has a later try has the command, so its receipt does not go back.
+void keep_deliveries(std::span<const Receipt> of_later_try, std::vector<Receipt>& receipts) {
+    for (Receipt& receipt : receipts) {
+        const auto had = std::ranges::lower_bound(of_later_try, receipt.target, {}, &Receipt::target);
+        if (receipt.state == ReceiptState::unknown && had != of_later_try.end() &&
+            had->target == receipt.target && had->state == ReceiptState::delivered) {
+            receipt.state = ReceiptState::delivered;
+        }
+    }
+}
+
 }  // namespace
 
 Console::Console(NodeId self, const Recovered& recovered, OwnLog log, WriteQueue& writes, Prover prover,
@@ -240,12 +251,14 @@ void Console::note_entry(BookedCommand& command, const Entry& entry, std::option
         return;
     }
     if (!progress.index) {
+        const std::vector<Receipt> before = progress.receipts;
         if (entry.zone && log_.members) {
             set_targets(command, log_.members(entry));
         } else if (!std::ranges::includes(command.submission.targets, entry.targets)) {
             set_targets(command, entry.targets);  // a name has moved since the first try
         }
         take_targets_from(entry, progress);
+        keep_deliveries(before, progress.receipts);
     }
     progress.index = entry.index;
     progress.verdict = verdict;

@@ -514,6 +514,23 @@ TEST_F(Retry, AFalseFirstTryMakesNoSecondCommand) {
     EXPECT_FALSE(spare.progress(retry).may_be_repeat);
 }
 
+TEST_F(Retry, NorIsItsDeliveryTakenBackOnceItProvesARepeat) {
+    const Submission open = first_try(keyed(uuid(1), "open", {gate}));
+    admit(original);
+    send(original, open);
+    admit(spare);
+    const Ticket retry = spare.submit(open);
+    order_next(spare);
+    spare.log.gaps.add({1, 1});
+    spare.console->on_own_entry(2, log[1]);
+    enter_receipts(spare.console->book(), gate, {.through = 2});
+    spare.sync();
+    ASSERT_EQ(spare.progress(retry).receipts.at(0).state, ReceiptState::delivered);
+    catch_up(spare);
+    ASSERT_EQ(spare.progress(retry).index, 1U);
+    EXPECT_EQ(spare.progress(retry).receipts.at(0).state, ReceiptState::delivered);
+}
+
 class RetryAtPresent : public Retry {
 protected:
     // The first two entries are other consoles'.
