@@ -55,7 +55,7 @@ Seeds 31 to 33, which nothing was tuned on, at a1a252c7. Delays are one way, and
 | case | p99 in seconds | cost | kbit/s, both ways |
 | --- | --- | --- | --- |
 | two islands of 300, 1 a second | 7.7 to 8.2 | 0.555 to 0.572 | 19 |
-| those at 3 a second, two seeds | 5.3, 6.4 | 0.50, 0.52 | 25 |
+| those at 3 a second | 5.3 to 6.4 | 0.50 to 0.53 | 25 |
 | two valleys whose saddle dies, 3 a second | 1.4 to 1.5 | 1.1 | 32 |
 | two valleys at 600 ms; receipts | 2.4 to 2.7; 3.7 | 1.1 to 1.4 | 33 |
 | two valleys at 20 ms, 30 a second | 4.4 to 7.0 | 0.41 | 79 |
@@ -73,5 +73,5 @@ An emptied relay refilled 3,000 entries in 3.7 to 4.6 s, and in 13 s at 600 ms. 
   - A gateway that flashes what its links prove gained nothing clear there. It stays, since each island needs it.
   - Untried: only the linked console nearest the hub sends clocks, and each voter sends its vote to the nearest gateway.
 - At 30 a second one gateway floods half of all commands, and is short of slots. A saddle gave 2.2 s on seed 21.
-- An island with voters and no console offers no way out. Collections that need its votes should then fail over to floods; that was not measured.
+- An island with voters and no console offers no way out. With one such among two islands of 300, every command arrived, with a p99 of 6.7 s, but the cost was 1.07 (seed 31).
 - After an order to go on, two ends may hold different keys of one number. They get no link until the radio has settled that.

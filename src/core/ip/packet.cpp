@@ -93,7 +93,7 @@ void read_head(BitReader& in, Packet& packet) {
     packet.timing.sent = read_instant(in);
     packet.timing.echo = in.flag() ? std::optional{read_instant(in)} : std::nullopt;
     packet.timing.bytes_heard = in.number(time_order);
-    packet.time = static_cast<Stamp>(in.number_up_to(slot_limit / 2, time_order));
+    packet.time = static_cast<Stamp>(in.number_up_to(slot_limit - 1, time_order));
     packet.key = static_cast<KeyNumber>(in.number_up_to(std::numeric_limits<KeyNumber>::max()));
     packet.view = static_cast<ViewNumber>(in.number_up_to(std::numeric_limits<ViewNumber>::max()));
     packet.digest = static_cast<std::uint32_t>(in.bits(digest_bits));

@@ -44,6 +44,10 @@ TEST(IpPacket, ReadsBackWhole) {
     EXPECT_EQ(heard.receipts, sent.receipts);
 }
 
+TEST(IpPacket, CarriesTheLastSlotOfAMeshsLife) {
+    EXPECT_EQ(decode_packet(encode_packet({.time = slot_limit - 1})).value().time, slot_limit - 1);
+}
+
 TEST(IpPacket, IsRefusedIfItIsCutShortOrRunsOn) {
     Bytes bytes = encode_packet(full_packet());
     for (std::size_t length = 0; length < bytes.size(); ++length) {
