@@ -52,7 +52,7 @@ Older topics say *parcel* for message, *piece* for fragment, *mark* for watermar
 | [Zones, subjects and finding entries](zones.md) | A zone travels as its name. Entries link back by name, so a filter need not scan. |
 | [Two spellings of one name](look-alike-names.md) | `provision` refuses a second spelling. More folding would have changed old commands' targets. |
 | [Reading tables](tables.md) | One strict reader finds the delimiter and the header together, and refuses what is ambiguous. |
-| [Receipts](receipts.md) | Unicast in free air, and otherwise riding on data frames. A flood for each broke the budget. |
+| [Receipts](receipts.md) | Unicast in free air, and otherwise handed on in own slots. A flood for each broke the budget, and riding on data frames was slow. |
 | [Proven receipts, and a nonce for each installation](installation-nonces.md) | A MAC and a nonce replace the hold of 3 s, but for used cards on machines with no serial. Confirming is about 2 s quicker, and still misses its target. |
 | [Two units with one id](twins.md) | Running twins prove it by answering each other. Nonces were added later. |
 | [The table of units](census.md) | A census along a tree, only while somebody looks. An open table breaks the idle bound. |
@@ -155,7 +155,7 @@ Older topics say *parcel* for message, *piece* for fragment, *mark* for watermar
 | [Tests for the bugs that stay open](open-bug-tests.md) | Each states the promise, and must fail. |
 | [Limits are judged over seeds](limits-over-seeds.md) | One table, played on eight seeds. That showed misses which one seed had hidden. |
 | [A second reading of the replaced tests](replaced-tests.md) | The easings were in tests that kept their names. Two failed once restored. |
-| [What the cures cost](cost-of-the-cures.md) | An incident is 5% dearer and a tenth slower than in 2.0.0. Of 42, those over cost went from 10 to 19. |
+| [What the cures cost](cost-of-the-cures.md) | They made an incident 5% dearer and a tenth slower, mostly because new fields stopped settling after 25 s. That is mended. |
 
 ## The code
 

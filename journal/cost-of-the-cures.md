@@ -114,3 +114,5 @@ The run of 48.6 s is not traced, nor is `incident-07`, in which consoles die. Wh
 
 A grid of 260, of which 160 enrol as it starts, with two commands a second from 60 s on; one seed. Notices take 171,000 frames, which is four a node for each enrolment. It is flooded once to reach a console. Then every node finds it in the log, takes the placed copy for its own news, and floods that again.
 The floods crowd out the hellos, and the enrolments' entries hurry the settling, so data stays half as dear again for good: 6,300 frames in 20 s, against 4,200.
+
+The second flood is gone. On a second seed that halved the notices, from 171,000 to 93,000, and all had enrolled after about 60 s, not 120. The slots are as poor as before, so the cost is still about 1, and the known issue stands.

@@ -81,3 +81,47 @@ and took that for progress, while that node still counted on it. The obvious cur
 It mended the story, and was a disaster under load. Where the air is jammed every holder seems to be at a dead end, and the mistaken acknowledgement was all that ended the search. Twelve congested incidents went from cost 0.54 to 0.70, and two never finished.
 Confining it to air that is not heavy still cost 0.66. Its sends had lost their bound, since two holders could revive each other.
 What stayed is bounded: a node takes a receipt back once, for three sends at most, and never in heavy air. That mends the story too, and on 13 congested incidents changes nothing beyond noise (p99 6.84 and 6.85 s; confirmed in 9.95 and 9.68 s).
+
+## From riding to handing on
+
+A probe timed each receipt from its target's delivery to its console. In free air that gap was 0.25 s. In busy air it was 2 to 4 s at the median and 5 to 9 s at p99, for up to 54 frames of its own and 100 to 250 rides.
+A receipt takes some 100 bits, which a frame of a long command seldom has to spare. So most hops waited 0.35 s for a ride that did not come, and a flood that nobody could stop ran on for seconds after the receipt had arrived.
+
+The floor, in own slots: a way is about 10 hops, and the first of two hearers has a slot within about 50 ms. That makes 0.5 s and 13 frames.
+
+**Now a holder sends in its next own slot, and only a 24-bit acknowledgement rides.** The first table above rejected much the same idea. That trial flooded a receipt when it was stuck; this one never does.
+These are tuning runs: the busiest 25 to 36 s of incidents, with no faults. Cells are the gap's median and p99 in seconds, and frames for each receipt. `760285a6` keeps the trial and its switches.
+
+| step | lake of 250, peak | lake of 600 | strip of 250 | `targeted-10` |
+| --- | --- | --- | --- | --- |
+| riding | 2.0, 5.3; 10 | 2.9, 6.9; 46 | 2.3, 8.4; 17 | 1.7, 4.0; 22 |
+| three named next hops | 1.1, 21.8; 13 | 1.5, 4.9; 22 | | 1.1, 5.3; 15 |
+| name those that can hear this slot | 0.9, 3.8; 13 | | 1.2, 5.0; 17 | 1.0, 2.8; 16 |
+| any nearer node may take a repeat | 0.9, 2.7; 13 | 1.2, 3.9; 23 | 1.0, 2.9; 16 | 1.0, 2.9; 17 |
+| **or a first try, with shorter waits, and other slots after three tries** | 0.6, 1.9; 16 | 0.8, 2.1; 25 | 0.8, 2.3; 18 | 0.7, 1.8; 19 |
+| that, with no riding acknowledgements | 0.6, 1.8; 23 | 0.8, 2.0; 42 | 0.7, 2.5; 26 | 0.7, 1.7; 35 |
+| only repeats open to all, borrowing the least used slots too | 0.8, 3.6; 15 | | 1.3, 4.9; 25 | 0.9, 2.7; 23 |
+
+The second row's tail came from own slots that always collide at the same listeners, so that repeats failed alike. Borrowed slots collide more still. In free air unicasts stay: handing on took 0.8 s there, not 0.25, and cost 0.559, not 0.543.
+
+**A wrong guess:** the level falls at every hop, so the time at which all copies end seemed needless. But under a burst to a zone, records were full or forgotten and copies passed for new: 14,540 frames in 10 s, half a minute after all was confirmed. The end is back.
+With a frame every 24 slots in heavy air, a zone's receipts also held commands up for 4.2 s on one seed. At 48 that is 1.5 s, and the gap's p99 grew by 0.4 s at most.
+
+**One unicast in about 350 vanished,** and its console asked 5 to 20 s later. Two had drawn the same serial near one console, so a node acknowledged the second with the first's progress. Serials now have 16 bits, not 14, which should make that four times rarer. It was not measured alone.
+
+Fresh seed 7411, at `5413f16d` and with only this change on top, before the ration of 48. Each is one run.
+
+| run | confirmed, median | p99 | calm p99 | cost |
+| --- | --- | --- | --- | --- |
+| `targeted-3` | 3.0 → 3.1 | 6.0 → 5.3 | 5.9 → 5.4 | 0.509 → 0.504 |
+| `targeted-10` | 3.3 → 2.3 | 5.6 → 3.9 | 2.1 → 2.4 | 0.521 → 0.523 |
+| incident 1: strip, consoles die | 5.7 → 4.7 | 23.8 → 15.7 | 7.2 → 6.9 | 0.636 → 0.532 |
+| 2: strip, fire | 21.6 → 15.9 | 67.7 → 51.1 | 56.3 → 49.5 | 0.725 → 0.716 |
+| 3: strip of 250, peak | 5.2 → 4.1 | 20.3 → 11.2 | 9.4 → 10.8 | 0.453 → 0.441 |
+| 4: lake, power cut | 5.3 → 3.8 | 25.0 → 20.8 | 6.9 → 7.2 | 0.598 → **0.627** |
+| 5: lake, peak, fire | 5.3 → 3.9 | 76.5 → **86.2** | 34.5 → **50.2** | 0.502 → 0.506 |
+| 6: `sinr` | 4.2 → 3.4 | 7.9 → 5.7 | 4.8 → 4.7 | 0.913 → 0.911 |
+| 7: lake, short commands | 3.4 → 2.9 | 6.2 → 5.5 | 4.3 → **5.8** | 0.514 → 0.517 |
+| 8: lines, peak, restarts | 4.9 → 3.1 | 10.2 → 6.4 | 5.6 → 4.9 | 0.549 → 0.533 |
+
+The median p99 of confirmation fell from 22.0 to 13.5 s. What is left is mostly delivery, since confirmation counts the commands that a fault held up. The losses in bold are not traced.
