@@ -31,3 +31,13 @@ The table was read every 20 s. The next census, which needs no reports, also hea
 
 A node that dies while it holds answers loses them. A reader who waits gets a second census; one who only watches sees those units as silent until the next.
 That poor neighbour also kept attracting batches. A choice of parent by backlog might shorten such a census, and is untried.
+
+## Two long reports to a hello
+
+That story failed on a later draw by taking over 150 s. Two reports with long states did not fit 64 bytes, so each took a hello and an acknowledgement of its own. A pair may now take 100 bytes, as one report always could, and such a hello lists fewer links.
+
+| a rider's room | seconds, on seeds 1 to 4 |
+| --- | --- |
+| 64 bytes | 102, 126, 80, 72 |
+| 96 for any answers | 66, 46, 44, 40. It shortens the links of every founding's hellos too |
+| **100 for a pair** | 44, 44, 58, 58 |

@@ -31,6 +31,8 @@ constexpr Duration recall_gap = 10s;
 constexpr int moving_hop = 3;
 // The hello keeps room for the links of twenty neighbours.
 constexpr std::size_t rider_bytes_max = 64;
+// Two long reports may take as much as the longest one does. One to a hello would double a census.
+constexpr std::size_t pair_bytes_max = 100;
 
 // A node with a full table stands in a crowd, which may be the whole mesh.
 Duration window_for(const CensusRound::Setting& setting) {
@@ -48,7 +50,8 @@ Duration pause_after(int setbacks) {
 void fill(CensusPiggyback& rider, Answers& from) {
     while (!from.empty()) {
         const auto last = rider.answers.insert(rider.answers.end(), from.extract(from.begin()));
-        if (rider.answers.size() > 1 && encode_rider(rider).size() > rider_bytes_max) {
+        const std::size_t count = rider.answers.size();
+        if (count > 1 && encode_rider(rider).size() > (count == 2 ? pair_bytes_max : rider_bytes_max)) {
             from.insert(rider.answers.extract(last));
             return;
         }
