@@ -20,6 +20,7 @@ constexpr Duration plan_under_way = 30s;
 constexpr int contest_crossings = 4;
 // With no source there is no pulse, and a voter shows that it lives by holding through the present.
 constexpr Duration beat_gap = 15s;
+constexpr int many_voters = 2;
 
 }  // namespace
 
@@ -108,6 +109,15 @@ bool Voter::is_blocked(Timers& timers) {
                            lag_.delay() + lag_.crossing());
 }
 
+// A view ends once a majority has frozen. With voters lost, that would wait for the most patient of the rest.
+bool Voter::shares_accusation(Timers& timers) const {
+    const auto accuses_a_suspect = [&](const auto& promise) {
+        return (promise.second.laggards & lag_.suspects()) != 0;
+    };
+    return std::ranges::any_of(common_.view_change.promises(), accuses_a_suspect) &&
+           std::popcount(common_.voter_watch.lost(timers, common_.timeline.watermarks())) >= many_voters;
+}
+
 bool Voter::should_freeze(Timers& timers, SourceSet overdue) {
     const View& view = common_.view();
     const ViewChangeState& view_change = common_.view_change;
@@ -116,7 +126,7 @@ bool Voter::should_freeze(Timers& timers, SourceSet overdue) {
     if (view.sources.empty()) {
         wait = gather_time;
     }
-    return overdue != 0 || view_change.is_view_frozen() || is_blocked(timers) ||
+    return overdue != 0 || view_change.is_view_frozen() || is_blocked(timers) || shares_accusation(timers) ||
            (change_due_.lasted(timers, is_change_due(view_change), wait) && roll_call_.is_over()) ||
            source_index_contested_.lasted(timers, contested_source_indexes(view_change) != 0,
                                           contest_crossings * lag_.crossing());

@@ -32,6 +32,7 @@ private:
 
     [[nodiscard]] bool makes_up_quorum() const;
     [[nodiscard]] bool is_blocked(Timers& timers);
+    [[nodiscard]] bool shares_accusation(Timers& timers) const;
     [[nodiscard]] bool should_freeze(Timers& timers, SourceSet overdue);
     void keep_watch(Timers& timers, Stamp mesh_time);
     [[nodiscard]] bool is_replaced(Timers& timers);
