@@ -16,16 +16,23 @@ constexpr Slot passing_slots = 40;
 constexpr Slot echo_slots = 4 * Slot{lane_count};
 
 constexpr int repeats_max = 2;
+constexpr int unsent_rows_max = 3;
+
+auto indexes_of(const Neighbours& neighbours) {
+    return std::views::iota(NeighbourIndex{0}, neighbours.table().size());
+}
 
 }  // namespace
 
 void FloodFront::note_row(Slot slot) {
+    unsent_rows_ = std::min(unsent_rows_max, (is_passing(slot) ? unsent_rows_ : 0) + 1);
     row_ = slot;
     sends_ = 0;
 }
 
 void FloodFront::note_sent(Slot slot) {
     sent_ = slot;
+    unsent_rows_ = std::max(0, unsent_rows_ - 1);
     sends_ = std::min(sends_, repeats_max) + 1;
 }
 
@@ -66,19 +73,35 @@ bool FloodFront::awaits_echo(Slot slot) const {
     return sends_ > 0 && sends_ <= repeats_max && slot - sent_ <= echo_slots && is_passing(slot);
 }
 
+bool FloodFront::has_spoken(NeighbourIndex neighbour) const {
+    return forwarders_[neighbour].spoke >= row_ - lead_slots;
+}
+
+// It leads on to forwarders that this node cannot hear, and none of those who have spoken can reach it.
+bool FloodFront::lies_ahead(NeighbourIndex neighbour) const {
+    const Reach& reach = neighbours_.reach();
+    return reach.missed_elsewhere[neighbour] < 1 &&
+           std::ranges::none_of(indexes_of(neighbours_), [&](NeighbourIndex other) {
+               return has_spoken(other) && reach.from[other][neighbour] > 0;
+           });
+}
+
 bool FloodFront::is_dying(Slot slot) const {
-    // A flood of which two frames have been sensed has other ways to go on.
-    if (!awaits_echo(slot) || slot - sent_ < lane_count || carriers_.back() >= row_ - lane_count) {
+    if (!awaits_echo(slot) || slot - sent_ < lane_count) {
         return false;
     }
+    // Most silent forwarders have the row, and only find that nobody needs it. So silence counts where one
+    // frame at most of the flood has been sensed, or where it lies ahead.
+    const bool is_thin = carriers_.back() < row_ - lane_count;
     const bool has_echo = carriers_.front() > sent_;
-    const Reach& reach = neighbours_.reach();
-    return std::ranges::any_of(
-        std::views::iota(NeighbourIndex{0}, neighbours_.table().size()), [&](NeighbourIndex index) {
-            return neighbours_.table()[index].is_forwarder() && reach.from_me[index] > 0 &&
-                   forwarders_[index].spoke < row_ - lead_slots &&
-                   (!has_echo || neighbours_.is_behind_neck(index));
-        });
+    return std::ranges::any_of(indexes_of(neighbours_), [&](NeighbourIndex index) {
+        if (!neighbours_.table()[index].is_forwarder() || neighbours_.reach().from_me[index] == 0 ||
+            has_spoken(index)) {
+            return false;
+        }
+        return has_echo ? is_thin && neighbours_.is_behind_neck(index)
+                        : is_thin || (sends_ == 1 && lies_ahead(index));
+    });
 }
 
 std::bitset<neighbours_max> FloodFront::take_sensed() {
