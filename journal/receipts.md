@@ -125,3 +125,5 @@ Fresh seed 7411, at `5413f16d` and with only this change on top, before the rati
 | 8: lines, peak, restarts | 4.9 → 3.1 | 10.2 → 6.4 | 5.6 → 4.9 | 0.549 → 0.533 |
 
 The median p99 of confirmation fell from 22.0 to 13.5 s. What is left is mostly delivery, since confirmation counts the commands that a fault held up. The losses in bold are not traced.
+
+With the lanes and the new rule for rounds as well, on fresh seeds 7421 to 7423, `targeted-3` is confirmed in 4.03, 4.25 and 3.49 s at p99, so **two of three miss the required 4 s**. Its delivery takes 3.61, 4.31 and 3.56 s. `targeted-10` is confirmed in 3.55 to 3.79 s, and delivered in 2.03 to 2.35.
