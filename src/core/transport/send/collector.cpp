@@ -12,6 +12,7 @@ constexpr std::size_t padded_bytes = 60;
 constexpr Duration long_carrier_min{2200};
 // In fragments a second. Without collections, receipts borrow slots only below this.
 constexpr float free_air_rate = 3;
+constexpr int receipts_patience = 1;
 // A receipt waits for the flash that let its target deliver.
 constexpr Slot flash_passing = 12;
 
@@ -238,7 +239,11 @@ std::optional<Bid> Collector::offer(const Turn& turn) {
     }
     if ((turn.access == Access::borrowed ? receipts_.borrows_at() : receipts_.next_slot())
             .value_or(slot + 1) <= slot) {
-        return Bid{priority::pressing - 1, [this, &turn] { return write_receipts(turn); }};
+        // In busy air the order waits for this node's next live frame, and a receipt only for this hop.
+        const bool gives_way = !is_air_free_ && !live_.regime().load.heavy;
+        return Bid{gives_way ? priority::spare : priority::pressing - 1,
+                   [this, &turn] { return write_receipts(turn); },
+                   gives_way ? receipts_patience : Bid::never_overdue};
     }
     return std::nullopt;
 }
