@@ -91,3 +91,30 @@ These throwaway scripts each showed a bug of an earlier release, and are not in 
 
 `power_cut_seats_dead_boots`, `uneven_card_stalls_everyone` and `spare_voters_overstated` end as they do on 2.0.0.
 **`grown_mesh_costs_too_much` is a regression:** 160 enrolments at once raise the cost to 1.07 and 1.17 in two runs, against 0.6.
+
+## Again, after the last wrong answers and beside the speed work
+
+All ran at a load of 50 to 110 on 32 cores. The audit's even seeds now compress, and every third has IP links.
+
+| check | build | seeds | result |
+| --- | --- | --- | --- |
+| soak | 419d427b | 971013 to 971020, 983001 to 983012 | all held, 983011 once the checker knew [lists of keys](replaced-tests.md#after-f9a8c1f7) |
+| soak, on seeds that had been tried | 419d427b | 971001 to 971012 | 11 held, and 971006 broke |
+| soak | 36f3210b | 984001 to 984004 | three held, and 984002 broke |
+| audit, 16 nodes | 419d427b; f7e2e90c; 36f3210b | 7201 to 7206; 7302, 7305; 7401 to 7406 | all held |
+| audit, 16 nodes | 36f3210b | 1, six times | five held, and one met a late reason |
+| the eight scenes | 419d427b | | seven pass with a UUID for a key, and the one on subjects as restated |
+| two islands | f7e2e90c; 36f3210b | 11 to 13, 21 to 26; 31 to 33 | all held |
+
+Both broken soaks break `installation_unknown_without_cause` alone. A command that waited through power cuts in a folder's first two minutes reads `unknown` for longer than the soak excuses. That is a known issue, and no false answer.
+
+*Two islands* is a throwaway script in real time: 14 nodes on two UDP radios, and links of up to 600 ms each way that stall, slow down and break. It has a console with no radio, power cuts, emptied disks, a revocation and retries at other consoles. Half the seeds compress, and the last nine run `act` with timed moves.
+It judges order, acceptance, ages, expiries, evidence and moves by the wall clock. Two nodes' `since_stamp_s` differed by up to 1.3 s.
+
+| find | by | outcome |
+| --- | --- | --- |
+| A unit that had started at the present called a true command `forged` | `forged_at_the_present`, once in some 700 starts | [a cause that gives this](roster-in-the-log.md) is fixed. That run left no record to prove it the same |
+| A receipt went from `delivered` to `unknown` | audit, seed 1, once | a console that was fetching the log cleared its receipts when its own try proved a repeat. Fixed, with the same caveat |
+
+At f7e2e90c all 16 reproductions held, and 133 older finds and two of growth, unchanged. The 30 of the table above that end were stopped as before, and were not run with edits; nor were four growth finds that need TLS.
+Two need `faketime` and two release 1.0.0, which were not at hand. The three that end as on 2.0.0 still do. `grown_mesh_costs_too_much` gave 1.02 and 0.68 on earlier builds, where growth finds 1 to 3 still broke.

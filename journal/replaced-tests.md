@@ -143,3 +143,16 @@ Every change under `tests`, to the simulator's checkers and to the guarantees wa
 | soak: `vs_installation` | stricter on a wrong answer, since a false `before` has no excuse. **Weaker** on `unknown`: all of a unit's time off between a cut and its catching up is excused, though it may have shared a clock by then |
 | the page's tests, for the map and the board | as strict on what the page still shows. Green is now awaited, and the count of low batteries went with its check |
 | `CensusCodec.EveryFieldComesBack` leaves out one call | rightly corrected: no node made it, and its bits have a new meaning and test |
+| `IpLinkStory.NoAgeReadsTooSmall…` | stricter |
+| `CollectionWait`'s tests, and `BudgetTest.WhatAFaultCost…` | they follow a new rule for the wait and a higher income, and were not reported as changed. **Weaker** in their figures: a heavier load and savings must each cut the wait to two thirds, not to half, and a debt is repaid in 150 commands, not 185. None is a promise |
+| `ReceiptForwarderStory` | rewritten with its mechanism. It keeps the bounds on tries, lifetime and memory, but **weaker** on the ration: 200 frames, not 40 |
+
+The reader changed five more, which nobody else had read when this was written:
+
+| change | why |
+| --- | --- |
+| soak: an entry with the verdict `order` passes as an urgent command's list of keys (seed 983011) | the manual promises those. It must have the mark, no target and no client's bytes, and its console over 64 cancelled commands |
+| audit: a `failed` receipt may gain its reason | a reason needs a flood, and the receipt goes ahead while there is no room for one. The code meant that, and the manual now says so. A reason that changes or goes still fails |
+| audit: sizes count as compressed, and a node with an IP link is never cut off | only on seeds that have those |
+| `VerdictAtPresent.AConsoleThatMissedItsRevocation…` | **looser**: it needed a notice to outrun the console's admission, and a quicker transport ended that. A command may now go out, if sender and gate both call it `forged` |
+| two tests of a late start hear an answer, or look once | they had waited out a minute that is gone. No assertion changed |

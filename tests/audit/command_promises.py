@@ -239,7 +239,7 @@ def receipts_only_advance(history: History) -> Findings:
         later = {receipt["target"]: receipt for receipt in answer["body"].get("receipts", [])}
         for before in known["body"]["receipts"] if "receipts" in answer["body"] else []:
             after = later.get(before["target"], {"state": "unknown"})  # It may have left the zone meanwhile.
-            same = all(before.get(key) == after.get(key) for key in ("state", "reason"))
+            same = before["state"] == after["state"] and before.get("reason") in (None, after.get("reason"))
             forward = same or RECEIPT_RANK[before["state"]] < RECEIPT_RANK[after["state"]]
             yield unless(forward, f"a receipt of {name} went from {before} to {after}")
 
