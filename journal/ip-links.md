@@ -67,7 +67,9 @@ An emptied relay refilled 3,000 entries in 3.7 to 4.6 s, and in 13 s at 600 ms. 
 
 ## Misses
 
-- **The line should take 5 s.** A command is accepted after up to 6 s, and is everywhere about a second later. The collections still run by radio: clocks from up to 40 frames away, and a vote from voter to voter.
+- **Two islands of 300 sit at the cost bound, at one command a second.** The new account of the waits (0b7d09e7) took seed 31 from 0.555 to 0.654. Reckoning the wait for half the mesh's nodes gave 0.595 to 0.615 on seeds 31 to 33, and 0.572 and 0.608 on the fresh 34 and 35.
+  - Announcing the wait that the vote brings back lost: 0.615 to 0.639. Untried: one wait for all islands, which now start their collections apart.
+- **The line should take 5 s.** A command is accepted after up to 6 s, and is everywhere about a second later. The collections still run by radio: clocks from up to 40 frames away, and a vote from voter to voter. With that new account and hop-by-hop receipts, the same seeds take 8.8 to 9.3 s, and cost 0.72 to 0.84.
   - Counting a link as 12 frames, not 40, gave 6.7 s against 5.4 on seed 21, and cost 1.47 against 1.15.
   - With no collections where most consoles lie beyond links, two seeds gave 7.0 and 7.7 s.
   - A gateway that flashes what its links prove gained nothing clear there. It stays, since each island needs it.
