@@ -105,6 +105,7 @@ Older topics say *parcel* for message, *piece* for fragment, *mark* for watermar
 | [Ordering at light load: rounds of errands](light-load.md) | Flood first, and then collect clocks by unicast. Ordering first lost. |
 | [Cheaper collections](collections.md) | A flash of short frames, a tree of consoles, and a wait that follows the balance. |
 | [Keeping collections in step](collections-in-step.md) | A fixed beat gained nothing. A collection is within a fifth of its floor, and most targets are missed. |
+| [One rule for the starts of collections, and a truer account](rounds-and-the-account.md) | Slow rounds were disagreements about the start, and the consoles sampled the balance badly. The steady targets are still missed. |
 
 ## Repair
 
