@@ -74,6 +74,7 @@ Older topics say *parcel* for message, *piece* for fragment, *mark* for watermar
 | topic | verdict |
 | --- | --- |
 | [Slots: protecting the worst-off listener](slots.md) | Every node owns slots, chosen for the worst-off listener. Prototypes carried 29 a second, against 13 by carrier sense. |
+| [Lanes](lanes.md) | At light load forwarders share a cycle of six slots, which halves a flood's time. Lent slots cost more, and neither gains from 6 commands a second on. |
 | [Hellos](hellos.md) | Free for 90 s, and then about one in 36 s. The schedule is saved through a power cut. |
 | [The backbone](backbone.md) | About 37% of nodes forward. Each thinner variant cost more in misses. |
 | [Followers and claims](claims.md) | A swamped node claims ten slots for one supplier. One hilltop fell from 95 s to 2.6, but a strip stays slow. |
