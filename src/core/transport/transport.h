@@ -57,6 +57,8 @@ public:
     virtual void send_receipt(NodeId console, const TargetReceipt& receipt) = 0;
 };
 
+class PlanningHost;
+
 // The references outlive the transport.
 struct TransportContext {
     const NodeConfig& config;
@@ -70,9 +72,10 @@ struct TransportContext {
     ByteView kept{};  // valid only while the transport is being made
     std::function<void(Bytes)> keep = [](const Bytes&) {};
     HelloFeed& hellos = HelloFeed::none();
-    Stamp time_at_boot = 0;          // mesh time starts just past it
-    KeyFeed* keys = nullptr;         // null: only the bundle's
-    GatewayFeed* gateway = nullptr;  // null at a node that has no IP links
+    Stamp time_at_boot = 0;            // mesh time starts just past it
+    KeyFeed* keys = nullptr;           // null: only the bundle's
+    GatewayFeed* gateway = nullptr;    // null at a node that has no IP links
+    PlanningHost* planning = nullptr;  // null: this node follows plans, and makes none
 };
 
 // Why a frame was sent: for accounts of airtime only.
@@ -83,6 +86,12 @@ inline constexpr std::array<std::string_view, 7> purpose_names{"data",   "marks"
 struct Send {
     Transmission transmission;
     Purpose purpose = Purpose::data;
+};
+
+struct PlanStatus {
+    float rate = 0;      // the fragments a second that the consoles may share
+    NodeId narrowest{};  // a node behind the narrowest cut
+    std::size_t behind = 0;
 };
 
 struct TransportStatus {
@@ -96,6 +105,7 @@ struct TransportStatus {
     bool forwarder = false;
     std::vector<NodeId> late;     // neighbours whose frames keep missing their slots
     std::vector<NodeId> shunned;  // neighbours with another history
+    std::optional<PlanStatus> plan;
 };
 
 struct AirLoad {

@@ -17,6 +17,7 @@ struct LinkProfile {
     float backlog_weight = 0;   // the less the air holds, the less a full pipeline does
     float rate_memory_s = 0;    // for each console to stamp a few times
     float rows_per_hunger = 0;  // by which a node must lag to ask for one more share of the slots
+    bool is_planned = false;    // the pace is the slot plan's
 };
 
 inline constexpr LinkProfile clean_links{

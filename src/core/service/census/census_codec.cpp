@@ -15,6 +15,8 @@ constexpr unsigned level_order = 3;
 constexpr unsigned count_order = 3;
 constexpr unsigned index_order = 11;
 constexpr unsigned battery_bits = 7;
+constexpr unsigned links_order = 4;
+constexpr std::size_t links_bytes_max = 255;
 constexpr unsigned serial_bits = 8;
 constexpr unsigned gap_order_bits = 4;
 constexpr unsigned kind_bits = 2;
@@ -107,6 +109,14 @@ std::string read_text(BitReader& in, Texts& spelled) {
 }
 
 void write_report(BitWriter& out, const CensusCall& call, const UnitReport& report, Texts& spelled) {
+    out.flag(!report.links.empty());
+    if (!report.links.empty()) {
+        out.number(report.links.size() - 1, links_order);
+        for (const std::uint8_t byte : report.links) {
+            out.bits(byte, 8);
+        }
+        return;
+    }
     out.flag(report.identity.has_value());
     if (report.identity) {
         write_identity(out, *report.identity);
@@ -136,6 +146,13 @@ void write_report(BitWriter& out, const CensusCall& call, const UnitReport& repo
 
 UnitReport read_report(BitReader& in, const CensusCall& call, Texts& spelled) {
     UnitReport report;
+    if (in.flag()) {
+        report.links.resize(1 + in.number_up_to(links_bytes_max - 1, links_order));
+        for (std::uint8_t& byte : report.links) {
+            byte = static_cast<std::uint8_t>(in.bits(8));
+        }
+        return report;
+    }
     if (in.flag()) {
         report.identity = read_identity(in);
     }

@@ -30,6 +30,7 @@ struct UnitReport {
     LogMark mark{};                        // at `index`
     std::optional<UnitIdentity> identity;  // a shared result has no room for these
     HelloCounts hellos;
+    Bytes links;  // in a survey, which fetches nothing else
     bool operator==(const UnitReport&) const = default;
 };
 

@@ -31,6 +31,11 @@ constexpr Duration recall_gap = 10s;
 constexpr int moving_hop = 3;
 // The hello keeps room for the links of twenty neighbours.
 constexpr std::size_t rider_bytes_max = 64;
+constexpr std::size_t bulky_bytes_max = 130;
+constexpr Duration bulky_retry_gap = 150ms;
+constexpr int bulky_quick_tries = 12;
+// With so many answers waiting, its batches go to all nearer neighbours in turn.
+constexpr std::size_t long_queue = 12;
 
 // A node with a full table stands in a crowd, which may be the whole mesh.
 Duration window_for(const CensusRound::Setting& setting) {
@@ -45,10 +50,11 @@ Duration pause_after(int setbacks) {
 }
 
 // Moves over as many as fit, and one at least.
-void fill(CensusPiggyback& rider, Answers& from) {
+void fill(CensusPiggyback& rider, Answers& from, bool is_bulky) {
     while (!from.empty()) {
         const auto last = rider.answers.insert(rider.answers.end(), from.extract(from.begin()));
-        if (rider.answers.size() > 1 && encode_rider(rider).size() > rider_bytes_max) {
+        if (rider.answers.size() > 1 &&
+            encode_rider(rider).size() > (is_bulky ? bulky_bytes_max : rider_bytes_max)) {
             from.insert(rider.answers.extract(last));
             return;
         }
@@ -66,6 +72,7 @@ CensusRound::CensusRound(Instant now, const Setting& setting, Seed seed)
       moves_(setting.moves),
       result_wanted_(setting.wants_result),
       necks_(setting.necks),
+      is_bulky_(setting.is_bulky),
       random_(seed),
       depth_(static_cast<int>(std::sqrt(static_cast<double>(setting.nodes)))),
       window_(window_for(setting)),
@@ -204,6 +211,11 @@ std::optional<CensusPiggyback> CensusRound::say(Instant now) {
     if (is_due(now, acknowledgement_due_)) {
         rider.acknowledgements = std::exchange(acknowledgements_, {});
         acknowledgement_due_.reset();
+        if (is_bulky_ && has_called_ && is_due(now, batch_due_)) {
+            auto acknowledgements = std::exchange(rider.acknowledgements, {});
+            send_batch(now, rider);
+            rider.acknowledgements = std::move(acknowledgements);
+        }
     } else if (is_due(now, call_due_)) {
         repeat_call(now, rider);
     } else if (is_due(now, batch_due_)) {
@@ -226,7 +238,7 @@ void CensusRound::repeat_call(Instant now, CensusPiggyback& rider) {
     call_due_.reset();
     has_called_ = true;
     Answers named = spare_;
-    fill(rider, named);
+    fill(rider, named, is_bulky_);
     for (const auto& [id, report] : rider.answers) {
         if (id != self_) {
             waiting_.insert(spare_.extract(id));
@@ -243,13 +255,16 @@ void CensusRound::send_batch(Instant now, CensusPiggyback& rider) {
     ++peers_.at(rider.parent).failures;
     if (batch_.empty()) {
         waiting_.merge(std::exchange(spare_, {}));
-        fill(rider, waiting_);
+        fill(rider, waiting_, is_bulky_);
         batch_ = rider.answers;
         ++serial_;
     }
     rider.answers = batch_;
     rider.serial = serial_;
     batch_due_ = now + retry_gap + random_.between({}, window_ * std::min(tries_, 2 * tries_per_parent) / 4);
+    if (is_bulky_ && tries_ < bulky_quick_tries) {
+        batch_due_ = now + bulky_retry_gap;
+    }
     *batch_due_ += pause_after(++tries_ - quick_tries);
     if (has_given_up()) {
         batch_due_.reset();
@@ -260,9 +275,12 @@ void CensusRound::send_batch(Instant now, CensusPiggyback& rider) {
 NodeId CensusRound::choose_parent() const {
     const auto rank = [&](const auto& one) {
         const Peer& peer = one.second;
+        const bool fans_out = is_bulky_ && waiting_.size() > long_queue;
+        Random draw{Seed{static_cast<std::uint64_t>(one.first) << 24U | static_cast<unsigned>(self_) << 8U |
+                         (fans_out ? serial_ : 0U)}};
         return std::tuple{
             peer.failures / tries_per_parent + (peer.place.is_nearer_than(place_) ? 0 : turns_before_detour),
-            -peer.place.recalls, !peer.forwarder, peer.place.level};
+            -peer.place.recalls, !peer.forwarder && !fans_out, peer.place.level, is_bulky_ ? draw.next() : 0};
     };
     return std::ranges::min_element(peers_, {}, rank)->first;
 }

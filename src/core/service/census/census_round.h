@@ -27,6 +27,7 @@ public:
         std::size_t nodes = 0;       // in the mesh, roughly
         std::size_t neighbours = 0;  // of this node
         std::vector<NodeId> necks;   // those of them that may hear the call from nobody else
+        bool is_bulky = false;       // every node has a long answer, so speed counts for more than frames
     };
 
     CensusRound(Instant now, const Setting& setting, Seed seed);
@@ -76,6 +77,7 @@ private:
     bool moves_;
     bool result_wanted_;
     std::vector<NodeId> necks_;
+    bool is_bulky_;
     Random random_;
     int depth_;
     Duration window_;  // over which neighbours spread what they all have to say

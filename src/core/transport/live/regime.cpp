@@ -35,6 +35,7 @@ constexpr Duration starving_time = 1s;
 // Rows. At the channel's limit all lag by this much, and if all asked for slots, the schedule would fall
 // apart.
 constexpr int heavy_usual_lag = 30;
+constexpr int weak_lag_ratio = 3;  // they carry so many times fewer
 constexpr float hunger_memory_slots = 30;
 
 // In dense spots no slot is clean for all, so air runs out long before the budget.
@@ -44,12 +45,35 @@ constexpr float even_frame_rate = 1.4F;
 constexpr float air_price_min = 0.3F;
 constexpr float air_price_max = 20;
 
+constexpr float planned_rate_memory_s = 1.5F;
+constexpr float full_pipeline_rate = 24;
+constexpr float weak_full_rate = 50;
+// Near the limit of weak links nearly all are a little behind, and would drown the meetings.
+constexpr float starved_rows = 10;
+
 constexpr float console_slots = 3;  // more would starve its neighbours when a burst begins
 constexpr float post_slots = 12;    // for all the consoles that stand together
 constexpr float slots_per_own_rate = 0.7F;
 // A console that is short of slots stamps little, so its rate alone would never ask for more.
 constexpr float waiting_slots = 4;
 constexpr Duration waiting_memory = 1500ms;
+
+LinkProfile profile_of(const Neighbours& neighbours) {
+    LinkProfile links = neighbours.has_weak_links() ? weak_links : clean_links;
+    if (const float rate = neighbours.planned_rate(); rate > 0) {
+        links.is_planned = true;
+        links.pace_max = rate;
+        links.rate_memory_s = std::min(links.rate_memory_s, planned_rate_memory_s);
+        links.backlog_weight = std::max(1.F, full_pipeline_rate / rate);
+    }
+    return links;
+}
+
+// The bars for a heavy load fall with what the plan carries.
+float load_scale(const Neighbours& neighbours) {
+    const float full = neighbours.has_weak_links() ? weak_full_rate : clean_links.pace_max;
+    return neighbours.planned_rate() > 0 ? std::min(1.F, neighbours.planned_rate() / full) : 1;
+}
 
 float air_price(const Neighbours& neighbours) {
     const float use =
@@ -84,26 +108,30 @@ void RegimeJudge::note_lagging_neighbour(Instant now, std::uint64_t messages) {
 }
 
 void RegimeJudge::judge(Instant now, const Signs& signs) {
-    const LinkProfile& links = neighbours_.has_weak_links() ? weak_links : clean_links;
+    const LinkProfile links = profile_of(neighbours_);
     const float rate = rate_estimator_.steady_rate(now);
     const bool heavy = is_heavy(now, signs);
-    const bool starved = signs.behind_for > starving_time;
+    const bool lags_as_usual =
+        links.is_planned && links.is_weak && heavy && regime_.load.rows_behind <= starved_rows;
+    const bool starved = signs.behind_for > (lags_as_usual ? 3 : 1) * starving_time;
     const bool stalled = signs.stalled_for > starving_time;
 
     regime_.links = links;
     // Choosing a generation counts on frequent reports and on knowing which slots collide.
-    regime_.uses_every_slot = !links.is_weak && heavy;
+    regime_.uses_every_slot = (!links.is_weak || links.is_planned) && heavy;
     regime_.has_room = !links.is_weak && rate < roomy_rate_max;
     regime_.price_min = neighbours_.is_dense() ? scarce_air_price : 0;
     regime_.air_price = links.is_weak ? std::optional{air_price(neighbours_)} : std::nullopt;
 
-    const int usual_lag = regime_.uses_every_slot ? heavy_usual_lag : 0;
+    const int usual_lag =
+        regime_.uses_every_slot ? heavy_usual_lag / (links.is_weak ? weak_lag_ratio : 1) : 0;
     const bool lacks_air = regime_.uses_every_slot || links.is_weak || starved;
     rows_behind_ +=
         (static_cast<float>(lacks_air ? std::max(0, signs.rows_behind - usual_lag) : 0) - rows_behind_) /
         hunger_memory_slots;
     const float passed = std::chrono::duration<float>(now - std::exchange(judged_, now)) / waiting_memory;
     waiting_share_ += ((signs.waits_for_slots ? 1.F : 0.F) - waiting_share_) * std::min(1.F, passed);
+    const float lag = regime_.load.rows_behind;
     regime_.load = {
         .in_service = fragments_ >= in_service_fragments && log_.tip().index >= in_service_entries,
         .heavy = heavy,
@@ -112,16 +140,19 @@ void RegimeJudge::judge(Instant now, const Signs& signs) {
         .slots_needed = slots_needed(now),
         .starved = starved,
         .stalled = stalled,
-        .hunger = std::min(hunger_max, static_cast<int>(rows_behind_ / links.rows_per_hunger))};
+        .hunger = std::min(hunger_max, static_cast<int>(rows_behind_ / links.rows_per_hunger)),
+        .rows_behind = lag + (static_cast<float>(signs.rows_behind) - lag) * std::min(1.F, 2 * passed)};
 }
 
 bool RegimeJudge::is_heavy(Instant now, const Signs& signs) const {
-    const float surge = std::max(surge_rate, surge_ratio * rate_estimator_.steady_rate(now));
+    const float scale = load_scale(neighbours_);
+    const float surge = std::max(scale * surge_rate, surge_ratio * rate_estimator_.steady_rate(now));
     const float rate = rate_estimator_.quick_rate(now);
-    const bool is_busy = rate >= busy_rate || order_.backlog() >= busy_backlog;
+    const bool is_busy = rate >= scale * busy_rate || order_.backlog() >= busy_backlog;
     const bool has_queue = signs.rows_unsolved >= heavy_rows_unsolved ||
                            (regime_.load.heavy && is_busy && signs.worst_backlog >= heavy_backlog_to_stay);
-    return rate >= std::min(heavy_rate, surge) || now < serving_until_ || (has_queue && now < flowing_until_);
+    return rate >= std::min(scale * heavy_rate, surge) || now < serving_until_ ||
+           (has_queue && now < flowing_until_);
 }
 
 // A console needs slots for what it stamps, and spare ones for its clock and for those that turn out jammed.

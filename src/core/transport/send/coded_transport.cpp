@@ -21,6 +21,8 @@ constexpr Duration strained_age = std::chrono::seconds{3};
 constexpr Stamp stamp_lead_max = 1024;
 // Shorter frames are unicasts, and say nothing of a flood.
 constexpr Duration flood_noise_min{2450};
+// Real coding and feedback get this share of what a plan brings its median node.
+constexpr float planned_yield = 0.72F;
 constexpr int objection_hellos = 3;
 
 class CodedTransport final : public Transport {
@@ -40,7 +42,9 @@ public:
           slots_(context, link_, presence_, live_, random_.split()),
           routes_(link_.neighbours(), order_, context.config.role == Role::console, context.gateway),
           forks_(order_, context.log),
-          hellos_(context, frames_, presence_, saved_schedule_, live_, routes_, forks_, random_.split()),
+          surveyor_(context, link_.neighbours(), presence_, Random{context.seed}.split()),
+          hellos_(context, frames_, presence_, saved_schedule_, live_, routes_, forks_, surveyor_,
+                  random_.split()),
           live_sender_(frames_, live_, presence_, repair_, random_.split()),
           collector_(context, frames_, live_, presence_, routes_, live_sender_, random_.split()),
           repair_sender_(frames_, repair_, collector_.anypath_forwarder()),
@@ -134,6 +138,9 @@ public:
     [[nodiscard]] TransportStatus status(Instant now) const override {
         TransportStatus status = link_.status(now);
         status.forwarder = presence_.schedule().forwarder;
+        if (const auto& page = surveyor_.page()) {
+            status.plan = {link_.neighbours().planned_rate(), page->narrowest, page->behind};
+        }
         status.shunned = forks_.shunned();
         return status;
     }
@@ -229,6 +236,10 @@ private:
         light_ = live_.is_light();
         live_.tend(now, slot);
         presence_.owe_hellos(collector_.refresh_routes(slot) ? 1 : 0);
+        surveyor_.tend(now, slot, live_.regime().load);
+        if (const auto& page = surveyor_.page()) {
+            link_.neighbours().set_planned_rate(planned_yield * static_cast<float>(page->usual_rate));
+        }
         presence_.tend(now, link_.neighbours(), order_.membership(), live_.regime().load);
         collector_.anypath_forwarder().set_barred(presence_.claims().barred());
         repair_.set_forwarder(presence_.schedule().forwarder);
@@ -263,6 +274,7 @@ private:
     SlotAccess slots_;
     Routes routes_;
     ForkWatch forks_;
+    Surveyor surveyor_;
     HelloSender hellos_;
     LiveSender live_sender_;
     Collector collector_;

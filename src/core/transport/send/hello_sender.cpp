@@ -7,6 +7,7 @@ namespace {
 // Links leave this much to the watermarks, which are the last to go in.
 constexpr std::size_t watermarks_bytes_min = 6;
 constexpr std::size_t hello_bytes_min = 10;  // with no link
+constexpr std::size_t rider_bytes_beside_survey = 40;
 constexpr unsigned stray_delay_steps = 4;
 // Repair can press for a long time, and leases would run out. A claimant's hello never waits: its slots are
 // few, and nothing reaches it until its claim is heard.
@@ -18,8 +19,9 @@ constexpr Duration hail_gap = std::chrono::milliseconds{120};
 
 HelloSender::HelloSender(const TransportContext& context, FrameWriter& frames, Presence& presence,
                          SavedSchedule& saved_schedule, Live& live, Routes& routes, ForkWatch& forks,
-                         Seed seed)
+                         Surveyor& surveyor, Seed seed)
     : forks_(forks),
+      surveyor_(surveyor),
       riders_(context.hellos),
       frames_(frames),
       neighbours_(frames.link().neighbours()),
@@ -50,7 +52,7 @@ std::optional<Bid> HelloSender::offer(const Turn& turn) {
             return Bid{priority::strayed, [this, &turn] { return sensing(stray(turn)); }};
         }
     }
-    if (turn.is_own() && (is_due || riders_.wants_own_slot(turn.now))) {
+    if (turn.is_own() && (is_due || riders_.wants_own_slot(turn.now) || surveyor_.wants_own_slot(turn.now))) {
         return Bid{priority::hello, [this, &turn] { return write(turn, 0); },
                    neighbours_.is_swamped() ? 0 : hello_patience};
     }
@@ -72,11 +74,17 @@ Send HelloSender::write(const Turn& turn, unsigned delay_steps) {
         saved_schedule_.offer(turn.now, own, neighbours_);
     }
     const Bytes rider = riders_.rider(turn.now, frames_.link().clock().slot_at(turn.now));
+    // Both would not fit.
+    const Bytes survey = rider.size() <= rider_bytes_beside_survey ? surveyor_.rider(turn.now) : Bytes{};
     Ways ways = routes_.announce();
     const Report report = live_.report(turn.now, origin.slot);
     const ForkWatch::Claim claim = forks_.claim(turn.now);
     const auto write_tail = [&](BitWriter& to) {
         to.blob(rider);
+        to.flag(!survey.empty());
+        if (!survey.empty()) {
+            to.blob(survey);
+        }
         write_ways(to, ways);
         write_claim(to, claim);
     };
@@ -99,6 +107,7 @@ Send HelloSender::write(const Turn& turn, unsigned delay_steps) {
 bool HelloSender::hear(Instant now, Incoming& frame) {
     Hello hello = read_hello(frame.body);
     const ByteView rider = frame.body.blob();
+    const ByteView survey = frame.body.flag() ? frame.body.blob() : ByteView{};
     const Ways ways = read_ways(frame.body);
     const ForkWatch::Claim claim = read_claim(frame.body);
     if (!frame.body.ok()) {
@@ -121,6 +130,7 @@ bool HelloSender::hear(Instant now, Incoming& frame) {
         riders_.hear_rider(now, frames_.link().clock().slot_at(now), frame.origin.node, frame.origin.boot,
                            rider);
     }
+    surveyor_.hear_rider(now, frames_.link().clock().slot_at(now), frame.origin.node, survey);
     if (frame.origin.view == view) {
         routes_.hear(frame.heard.index, ways);
     }

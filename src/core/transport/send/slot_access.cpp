@@ -34,7 +34,7 @@ Slot SlotAccess::next_own(Slot first) const {
         return first;
     }
     return first +
-           std::countr_zero(std::rotr(presence_.schedule().slots, static_cast<int>(first % cycle_slots)));
+           std::countr_zero(std::rotr(presence_.slots_in_use(), static_cast<int>(first % cycle_slots)));
 }
 
 Access SlotAccess::access(Instant now, Slot slot) {
@@ -62,7 +62,7 @@ Access SlotAccess::access(Instant now, Slot slot) {
     if (presence_.reserved_slots().is_lent(slot)) {
         return Access::closed;
     }
-    if (!has_slot(presence_.schedule().slots, slot)) {
+    if (!has_slot(presence_.slots_in_use(), slot)) {
         return Access::borrowed;
     }
     return presence_.is_guest() ? Access::shared : Access::owned;
