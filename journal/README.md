@@ -80,6 +80,7 @@ Older topics say *parcel* for message, *piece* for fragment, *mark* for watermar
 | [Followers and claims](claims.md) | A swamped node claims ten slots for one supplier. One hilltop fell from 95 s to 2.6, but a strip stays slow. |
 | [Crowds and posts](crowds.md) | Guests from 40 neighbours on. Consoles at a post get reserved slots, and a pool by demand. |
 | [Weak links](weak-links.md) | Fewer slots and a slower pace carry 8 to 11 a second. Random slots collapse. |
+| [Slots planned from a survey](slot-planner.md) | Built, and not in the product. A disc carries 36 to 40 a second for 32, `sinr` a fifth more, and a hilltop no more. |
 | [Bad draws](bad-draws.md) | Reporting jammed slots gained nothing. Each field had a cause of its own. |
 | [Nodes that nobody hears](unheard.md) | Dead ends own one slot, and starving nodes speak in a free one. Slow seeds fell from 15 of 80 to 2 of 120. |
 | [One scheduler](scheduler.md) | Senders bid with a priority and a patience, in place of two lists kept by hand. |
