@@ -165,6 +165,9 @@ TEST(Follower, AConsoleClaimsSlotsOnAHillAndGivesThemUpBelow) {
     field.members[console] = {{Field::id_of(console), true}, {field.now, true, Seed{1}}};
     field.run_for(settling);
     EXPECT_EQ(field.members[console].said.hearing, Hearing::swamped);
+    reach = 2;  // as in a din
+    field.run_for(60s, {.in_service = true});
+    EXPECT_EQ(field.members[console].said.hearing, Hearing::swamped);
     reach = 12;
     field.run_for(60s, {.in_service = true});
     EXPECT_EQ(field.members[console].said.hearing, Hearing::usual);
