@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 
 #include "core/base/types.h"
@@ -14,6 +15,7 @@ struct Outlook {
     // How long this node can do without the waiting messages. Later floods often mend a lack by then, for
     // free.
     Duration until_outcome{};
+    std::array<float, 32> detours{};
 };
 
 }  // namespace emberline

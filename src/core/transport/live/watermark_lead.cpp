@@ -1,4 +1,6 @@
 #include "core/transport/live/watermark_lead.h"
+#include <cmath>
+#include "core/base/knob.h"
 
 namespace emberline {
 
@@ -56,6 +58,7 @@ void WatermarkLead::raise(const Report& report, const WatermarkList& list, float
     commit_point_.raise(report.commit_point.through, share);
 }
 
+float WatermarkLead::weight(SourceIndex i) const { return K(DIR,0)>0 ? K(DFLOOR,0.15) + K(DGAIN,3)*std::exp(-detours[i]/K(DIR,0)) : 1; }
 void WatermarkLead::hear(const Report& report, const WatermarkList& list) {
     raise(report, list, overheard_share);
 }
@@ -69,7 +72,7 @@ float WatermarkLead::value(const Watermarks& watermarks, Stamp newest_message, b
     for (SourceIndex source_index = 0; source_index < watermarks.sources.size(); ++source_index) {
         const Stamp clock = watermarks.sources[source_index].clock;
         lead += clock > watermarks.holding.through
-                    ? clocks_[source_index].useful_lead_of(clock, newest_message, at_neck)
+                    ? weight(source_index) * clocks_[source_index].useful_lead_of(clock, newest_message, at_neck)
                     : 0;
     }
     for (VoterIndex voter_index = 0; voter_index < watermarks.held.size(); ++voter_index) {

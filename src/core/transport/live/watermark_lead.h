@@ -17,6 +17,8 @@ public:
     [[nodiscard]] float of_clock(SourceIndex index, Stamp mine) const { return clocks_[index].lead_of(mine); }
     [[nodiscard]] float of_held(VoterIndex index, Stamp mine) const { return held_[index].lead_of(mine); }
 
+    std::array<float, 32> detours{};
+    float weight(SourceIndex i) const;
 private:
     // Where one watermark stands among the neighbours, on average.
     class Around {

@@ -27,6 +27,7 @@ private:
     bool withholds_votes_ = false;
     std::array<Slot, consoles_max> sources_sent_{};
     std::array<Slot, voters_max> held_sent_{};
+public:
     WatermarkLead lead_;
 };
 

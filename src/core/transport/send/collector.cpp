@@ -1,4 +1,5 @@
 #include "core/transport/send/collector.h"
+#include "core/base/knob.h"
 
 namespace emberline {
 
@@ -140,7 +141,13 @@ void Collector::hear_noise(Slot slot, Duration late, Duration length) {
 void Collector::tend(Instant now, Slot slot) {
     follow_view();
     convergecast_.tend(now, slot, live_.balance());
-    const Outlook outlook = convergecast_.outlook(slot);
+    Outlook outlook = convergecast_.outlook(slot);
+    if (K(DIR,0)>0) if (const auto hub = routes_.middle_voter()) {
+        for (SourceIndex i = 0; i < routes_.ways_.consoles.size(); ++i) {
+            const Way way = routes_.ways_.consoles[i];
+            outlook.detours[i] = std::max(0.F, way.distance + routes_.way_to(*hub).distance - way.remoteness);
+        }
+    }
     live_.expect(outlook);
     order_.set_watermarks_delay(outlook.patience.value_or(Duration{}));
     is_air_free_ = can_give_way_ && (outlook.patience ? !outlook.has_failed
@@ -226,7 +233,7 @@ std::optional<Bid> Collector::offer(const Turn& turn) {
         }
     }
     if (turn.access != Access::borrowed && receipts_.is_due(slot)) {
-        return Bid{priority::pressing - 1, [this, &turn] { return write_receipts(turn); }};
+        return Bid{K(RSPARE,0) > (order_.membership().source_index_of(frames_.link().neighbours().self()) ? 0 : 1) && !is_air_free_ && !live_.regime().load.heavy ? priority::spare : priority::pressing - 1, [this, &turn] { return write_receipts(turn); }};
     }
     return std::nullopt;
 }
