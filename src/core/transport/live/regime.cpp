@@ -28,7 +28,9 @@ constexpr Duration flowing_time = 1500ms;
 constexpr std::uint64_t heavy_lag_to_stay = 20;
 constexpr Duration serving_time = 1s;
 
-constexpr std::uint64_t in_service_fragments = 12;  // more than founding takes
+// Fragments alone do not show that commands flow: at a founding each console announces its clock in some.
+constexpr std::uint64_t in_service_fragments = 12;
+constexpr LogIndex in_service_entries = 8;
 constexpr Duration starving_time = 1s;
 // Rows. At the channel's limit all lag by this much, and if all asked for slots, the schedule would fall
 // apart.
@@ -59,6 +61,7 @@ float air_price(const Neighbours& neighbours) {
 
 RegimeJudge::RegimeJudge(const TransportContext& context, const Neighbours& neighbours)
     : order_(context.order),
+      log_(context.log),
       neighbours_(neighbours),
       console_(context.config.role == Role::console),
       rate_estimator_(context.now),
@@ -101,7 +104,7 @@ void RegimeJudge::judge(Instant now, const Signs& signs) {
         hunger_memory_slots;
     const float passed = std::chrono::duration<float>(now - std::exchange(judged_, now)) / waiting_memory;
     waiting_share_ += ((signs.waits_for_slots ? 1.F : 0.F) - waiting_share_) * std::min(1.F, passed);
-    regime_.load = {.in_service = fragments_ >= in_service_fragments,
+    regime_.load = {.in_service = fragments_ >= in_service_fragments && log_.tip().index >= in_service_entries,
                     .heavy = heavy,
                     .sparse = rate < sparse_rate,
                     .originates = order_.membership().voter_index_of(neighbours_.self()).has_value(),

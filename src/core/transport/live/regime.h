@@ -53,6 +53,7 @@ private:
     [[nodiscard]] int slots_needed(Instant now) const;
 
     const OrderFeed& order_;
+    const LogFeed& log_;
     const Neighbours& neighbours_;
     bool console_;
     RateEstimator rate_estimator_;

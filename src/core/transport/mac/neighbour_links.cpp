@@ -47,7 +47,8 @@ void Neighbours::complete(Hello& hello, const Neighbour& sender) const {
     }
     const bool are_few = std::ranges::count_if(table_, &Neighbour::is_forwarder) <= few_forwarders;
     for (const Neighbour& other : table_) {
-        if (other.slots() != 0 && other.id != sender.id && hello.links.size() < neighbours_max &&
+        if (other.slots() != 0 && other.id != sender.id && other.hello->may_hear(sender.id) &&
+            hello.links.size() < neighbours_max &&
             hello.link_from(other.id) == nullptr) {
             Link& link = hello.links.emplace_back(link_from(other));
             link.quality = other.is_forwarder() && are_few ? 0 : link.quality;

@@ -4,6 +4,7 @@
 
 #include "core/transport/mac/listener.h"
 #include "core/transport/mac/reserved_slots.h"
+#include "core/base/knob.h"
 
 namespace emberline {
 
@@ -60,7 +61,7 @@ public:
         add(own, 0);
         for (const Neighbour& neighbour : neighbours.table()) {
             if (neighbour.hello && !neighbour.is_follower()) {
-                add(refreshed(neighbour), neighbour.slots());
+                { Hello h = refreshed(neighbour); const bool out = own.door && h.links.size() <= 2 && K(DEAD,0)>0; if (!out) add(h, neighbour.slots()); }
             }
         }
         const auto count = static_cast<float>(1 + neighbours.count());
@@ -226,7 +227,7 @@ SlotSet choose_slots(const Neighbours& neighbours, const Hello& own, SlotWishes 
     while (std::popcount(best) > count_min && (best & ~useful) != 0) {
         best &= ~one_of(best & ~useful, random);
     }
-    const bool is_dead_end = !own.mobile && neighbours.count() == 1;
+    const bool is_dead_end = !own.mobile && neighbours.count() == 1 && !(K(GATE2,0)>0 && std::ranges::any_of(neighbours.table(), [](const Neighbour& n){return n.hello && n.hello->door;}));
     const int ration = std::clamp(is_dead_end ? dead_end_slots_max : wishes.count_max, count_min, slots_max);
     while (std::popcount(best) > ration) {
         best &= ~one_of(best, random);

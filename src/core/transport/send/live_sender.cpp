@@ -1,6 +1,7 @@
 #include "core/transport/send/live_sender.h"
 
 #include "core/base/deadline.h"
+#include "core/base/knob.h"
 
 namespace emberline {
 
@@ -41,7 +42,7 @@ std::optional<Bid> LiveSender::offer_own(const Turn& turn) {
     if (repair_.awaits_checkpoint()) {
         intent.reset();
     }
-    if (frames_.link().neighbours().is_swamped()) {
+    if (frames_.link().neighbours().is_swamped() && !(intent && intent->value>=1000)) {
         // A claimant's frame is clean for all who obey its claim, so it may as well carry its newest rows.
         const auto freshest = live_.freshest(turn.now);
         intent = intent || freshest ? std::optional{Live::Intent{freshest, true}} : std::nullopt;
