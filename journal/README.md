@@ -78,6 +78,7 @@ Older topics say *parcel* for message, *piece* for fragment, *mark* for watermar
 | [Hellos](hellos.md) | Free for 90 s, and then about one in 36 s. The schedule is saved through a power cut. |
 | [The backbone](backbone.md) | About 37% of nodes forward. Each thinner variant cost more in misses. |
 | [Followers and claims](claims.md) | A swamped node claims ten slots for one supplier. One hilltop fell from 95 s to 2.6, but a strip stays slow. |
+| [Doors, high consoles and weak links](doors-and-high-consoles.md) | A crowd leaves slots to its outsiders, and a console on a hill claims some. On weak links bursts pass, except soon after a boot. |
 | [Crowds and posts](crowds.md) | Guests from 40 neighbours on. Consoles at a post get reserved slots, and a pool by demand. |
 | [Weak links](weak-links.md) | Fewer slots and a slower pace carry 8 to 11 a second. Random slots collapse. |
 | [Slots planned from a survey](slot-planner.md) | Built, and not in the product. A disc carries 36 to 40 a second for 32, `sinr` a fifth more, and a hilltop no more. |
