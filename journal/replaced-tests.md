@@ -147,12 +147,12 @@ Every change under `tests`, to the simulator's checkers and to the guarantees wa
 | `CollectionWait`'s tests, and `BudgetTest.WhatAFaultCost…` | they follow a new rule for the wait and a higher income, and were not reported as changed. **Weaker** in their figures: a heavier load and savings must each cut the wait to two thirds, not to half, and a debt is repaid in 150 commands, not 185. None is a promise |
 | `ReceiptForwarderStory` | rewritten with its mechanism. It keeps the bounds on tries, lifetime and memory, but **weaker** on the ration: 200 frames, not 40 |
 
-The reader changed five more, which nobody else had read when this was written:
+The reader changed five more, and a second reader, who wrote none of them, read those diffs. No test was run for this.
 
-| change | why |
-| --- | --- |
-| soak: an entry with the verdict `order` passes as an urgent command's list of keys (seed 983011) | the manual promises those. It must have the mark, no target and no client's bytes, and its console over 64 cancelled commands |
-| audit: a `failed` receipt may gain its reason | a reason needs a flood, and the receipt goes ahead while there is no room for one. The code meant that, and the manual now says so. A reason that changes or goes still fails |
-| audit: sizes count as compressed, and a node with an IP link is never cut off | only on seeds that have those |
-| `VerdictAtPresent.AConsoleThatMissedItsRevocation…` | **looser**: it needed a notice to outrun the console's admission, and a quicker transport ended that. A command may now go out, if sender and gate both call it `forged` |
-| two tests of a late start hear an answer, or look once | they had waited out a minute that is gone. No assertion changed |
+| change | why | verdict |
+| --- | --- | --- |
+| soak: an entry with the verdict `order` passes as an urgent command's list of keys (seed 983011) | the manual promises those. It must have the mark, no target and no client's bytes, and its console over 64 cancelled commands | rightly corrected. The excuse is **wider** than the promise: it counts the cancellations of the whole run, not of one urgent command, and checks neither the keys nor the number of lists |
+| audit: a `failed` receipt may gain its reason | a reason needs a flood, and the receipt goes ahead while there is no room for one. The code meant that, and the manual now says so | rightly corrected, and looser in that alone. A reason that changes or goes still fails, and another rule compares each with the application's |
+| audit: sizes count as compressed, and a node with an IP link is never cut off | only on seeds that have those | as strict on sizes, and more commands must be signed. **Weaker** on every third seed: three nodes are never judged as cut off, even where a run on several machines gives them no link |
+| `VerdictAtPresent.AConsoleThatMissedItsRevocation…` | it needed a notice to outrun the console's admission, and a quicker transport ended that. A command may now go out, if sender and gate both call it `forged` | **looser**, and rightly: the manual promises `forged`, not that nothing goes out. A console that says `accepted` before it knows still fails. Either side of the race passes, so nothing shows that both are played |
+| two tests of a late start hear an answer, or look once | they had waited out a minute that is gone. No assertion changed | as strict: `look` no longer takes a time, and `LateStartStory` waits 80 s for a guess |
