@@ -59,9 +59,15 @@ All but the last row together, before [lanes](lanes.md) and with an income of 0.
 | 18 | 6.3 s, 0.536 | 5.3 s, 0.529 |
 | 20 | 5.9 s, 0.547 | 4.6 s, 0.535 |
 
+## The first minutes at one a second
+
+A wait that follows only the balance settles at a debt of 5 to 7 frames, which 300 commands absorb and 150 do not. Three fresh fields cost 0.612, 0.596 and 0.633 over their first 150 s; the last had only 0.8 commands a second.
+A wait of 2.5 s that falls with the power 0.7 of the rate gave 0.589, 0.578 and 0.606, and `steady-1` of seed 301 took 4.4 s at 0.582. But one of eight seeds of the minute at three a second then took 5.4 s, against a limit of 5.
+So the longer wait applies only below about 1.6 a second, and the first field costs 0.597. That story keeps its limits narrowly, at 4.91 s and 0.598 on its worst seeds. Why one seed is slow in every version was not traced.
+
 ## On a fresh seed, and what remains
 
-Seed 301, with lanes and the new receipts. The last two rows are from before the waits were lengthened again.
+Seed 301, with lanes and the new receipts. All rows are from before the longer wait at one a second, which adds about 0.5 s to the first. The last two are from before the least wait went back.
 
 | case | required | measured |
 | --- | --- | --- |
