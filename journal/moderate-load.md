@@ -21,7 +21,7 @@ The price was no lever either. At 10 to 12 a second, a fixed low price spent onl
 
 ## Each change
 
-Five fresh spells of 9 to 14 a second, on 600 nodes (`make-incidents`, seed 7002), with [lanes](rounds-and-the-account.md) and receipts that are handed on, and before the new account. Cells are geometric means of seconds, and of cost.
+Five fresh spells of 9 to 14 a second, on 600 nodes (`make-incidents`, seed 7002), with [lanes](lanes.md) and receipts that are handed on, and before the new account. Cells are geometric means of seconds, and of cost.
 
 | one change | median | p99 | confirmation p99 | cost |
 | --- | --- | --- | --- | --- |
