@@ -103,6 +103,8 @@ All ran at a load of 50 to 110 on 32 cores. The audit's even seeds now compress,
 | soak | 36f3210b | 984001 to 984004 | three held, and 984002 broke |
 | audit, 16 nodes | 419d427b; f7e2e90c; 36f3210b | 7201 to 7206; 7302, 7305; 7401 to 7406 | all held |
 | audit, 16 nodes | 36f3210b | 1, six times | five held, and one met a late reason |
+| soak; audit | b3a0646d | 985001 to 985003; 7501 to 7503, 7506, and 1 eight times | all held |
+| audit, 16 nodes | d0ab0cba | 1, 7601, 7602, 7605 | three held. In 7601 a row kept an earlier state, with its true age, beside the next one's battery |
 | the eight scenes | 419d427b | | seven pass with a UUID for a key, and the one on subjects as restated |
 | two islands | f7e2e90c; 36f3210b | 11 to 13, 21 to 26; 31 to 33 | all held |
 

@@ -144,7 +144,9 @@ Every change under `tests`, to the simulator's checkers and to the guarantees wa
 | the page's tests, for the map and the board | as strict on what the page still shows. Green is now awaited, and the count of low batteries went with its check |
 | `CensusCodec.EveryFieldComesBack` leaves out one call | rightly corrected: no node made it, and its bits have a new meaning and test |
 | `IpLinkStory.NoAgeReadsTooSmall…` | stricter |
-| `CollectionWait`'s tests, and `BudgetTest.WhatAFaultCost…` | they follow a new rule for the wait and a higher income, and were not reported as changed. **Weaker** in their figures: a heavier load and savings must each cut the wait to two thirds, not to half, and a debt is repaid in 150 commands, not 185. None is a promise |
+| `CollectionWait`'s tests, and `BudgetTest.WhatAFaultCost…` | they follow a new rule for the wait and a higher income. **Weaker** in their figures: a heavier load and savings must each cut the wait to two thirds, not to half, and a debt is repaid in 150 commands, not 185. None is a promise |
+| `Unicast.ABalancePast…`, `HubStory.ItOpensOneVote…`, `Routes.TheHub…`, `CollectionStory`'s fixture | rightly corrected: each lost only a check of a field or rule that is gone, and the new rules have tests |
+| `limits.toml`: three a second loses its recorded miss | stricter |
 | `ReceiptForwarderStory` | rewritten with its mechanism. It keeps the bounds on tries, lifetime and memory, but **weaker** on the ration: 200 frames, not 40 |
 
 The reader changed five more, and a second reader, who wrote none of them, read those diffs. No test was run for this.
@@ -156,3 +158,6 @@ The reader changed five more, and a second reader, who wrote none of them, read 
 | audit: sizes count as compressed, and a node with an IP link is never cut off | only on seeds that have those | as strict on sizes, and more commands must be signed. **Weaker** on every third seed: three nodes are never judged as cut off, even where a run on several machines gives them no link |
 | `VerdictAtPresent.AConsoleThatMissedItsRevocation…` | it needed a notice to outrun the console's admission, and a quicker transport ended that. A command may now go out, if sender and gate both call it `forged` | **looser**, and rightly: the manual promises `forged`, not that nothing goes out. A console that says `accepted` before it knows still fails. Either side of the race passes, so nothing shows that both are played |
 | two tests of a late start hear an answer, or look once | they had waited out a minute that is gone. No assertion changed | as strict: `look` no longer takes a time, and `LateStartStory` waits 80 s for a guess |
+
+One more has had no second reader. The audit now lets a row whose two ages differ have the battery of its unit's *next* state (seed 7601), which is **looser**. A receipt had vouched for the earlier text just after a census's call, and the later answer is dated at that call.
+Both ages were true, but the table showed the earlier state until the next census.

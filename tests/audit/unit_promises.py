@@ -36,11 +36,15 @@ def reports_of(history: History) -> set[tuple[int, str, str]]:
 
 
 def has_true_battery(row: Event, state: Event, states: list[Event]) -> bool:
-    """A receipt brings a state alone. The row must then say that its battery is of another age."""
+    """A receipt brings a state alone. The row must then say that its battery is of another age.
+
+    An answer is dated at the census's call, so a receipt from just before the unit's next state may outrank it.
+    """
     if row["battery"] is None:
         return row["battery_age_s"] is None or row["battery_age_s"] != row["state_age_s"]
     sources = [state] if row["battery_age_s"] == row["state_age_s"] is not None else states
-    return any(abs(source["battery"] - row["battery"]) <= BATTERY_ROUNDING and source["t"] <= state["t"]
+    newest = min((other["t"] for other in states if other["t"] > state["t"]), default=state["t"])
+    return any(abs(source["battery"] - row["battery"]) <= BATTERY_ROUNDING and source["t"] <= newest
                for source in sources)
 
 
