@@ -22,10 +22,19 @@ std::vector<Fragment> OwnFragments::take_withheld() {
     return withheld;
 }
 
+void OwnFragments::repeat_unheard() {
+    if (const std::optional<Column> column = std::exchange(unheard_, std::nullopt)) {
+        unsent_.push_front({*column, {}});
+    }
+}
+
 void OwnFragments::retire(Generation floor) {
     const auto is_retired = [&](const auto& own) { return FragmentName::of(own.column).generation < floor; };
     std::erase_if(unsent_, is_retired);
     std::erase_if(unechoed_, is_retired);
+    if (unheard_ && FragmentName::of(*unheard_).generation < floor) {
+        unheard_.reset();
+    }
 }
 
 std::optional<Generation> OwnFragments::next(Slot slot) const {
@@ -50,13 +59,18 @@ Fragment OwnFragments::take_next(Slot slot, bool awaits_echo) {
     if (awaits_echo && repeats < repeats_max) {
         unechoed_.push_back({fragment.column, slot + echo_patience, repeats});
     }
+    unheard_ = awaits_echo ? std::nullopt : std::optional{fragment.column};
     return fragment;
 }
 
 void OwnFragments::hear(std::span<const Term> terms) {
-    std::erase_if(unechoed_, [&](const Unechoed& own) {
-        return std::ranges::binary_search(terms, own.column, {}, &Term::column);
-    });
+    const auto is_named = [&](Column own) {
+        return std::ranges::binary_search(terms, own, {}, &Term::column);
+    };
+    std::erase_if(unechoed_, [&](const Unechoed& own) { return is_named(own.column); });
+    if (unheard_ && is_named(*unheard_)) {
+        unheard_.reset();
+    }
 }
 
 }  // namespace emberline

@@ -19,6 +19,9 @@ public:
     [[nodiscard]] std::size_t unsent() const { return unsent_.size(); }
     // For a change of view, which may give their names to another source.
     [[nodiscard]] std::vector<Fragment> take_withheld();
+    // Also for a change of view. Neighbours that were in the new one first have ignored its frames, as this
+    // node has theirs, so their ranks may be equal and show no lack.
+    void repeat_unheard();
     // Drops those of earlier generations. No frame can carry them any more, yet each would take its slots
     // ahead of all that neighbours lack.
     void retire(Generation floor);
@@ -41,6 +44,7 @@ private:
 
     std::deque<Fragment> unsent_;
     std::deque<Unechoed> unechoed_;
+    std::optional<Column> unheard_;  // the last that was sent in a mix, until a neighbour names it
 };
 
 }  // namespace emberline

@@ -34,6 +34,15 @@ TEST_F(OwnFragmentsTest, OneThatNobodyNamesGoesAgainBeforeNewOnesButNotForEver) 
     EXPECT_EQ(own.take_next(3 * much_later, true).column, second);
 }
 
+TEST_F(OwnFragmentsTest, AChangeOfViewRepeatsTheLastOneUnlessANeighbourHasNamedIt) {
+    std::ignore = own.take_next(0, false);
+    own.repeat_unheard();
+    EXPECT_EQ(own.take_next(1, false).column, first);
+    own.hear(std::array{Term{first, 3}});
+    own.repeat_unheard();
+    EXPECT_EQ(own.take_next(2, false).column, second);
+}
+
 TEST_F(OwnFragmentsTest, WhatWasWithheldAtAChangeOfViewCannotEnterAMixAfterIt) {
     EXPECT_EQ(own.take_withheld().back().symbol, Bytes{2});
     EXPECT_EQ(own.unsent(), 2);
