@@ -159,5 +159,5 @@ The reader changed five more, and a second reader, who wrote none of them, read 
 | `VerdictAtPresent.AConsoleThatMissedItsRevocation…` | it needed a notice to outrun the console's admission, and a quicker transport ended that. A command may now go out, if sender and gate both call it `forged` | **looser**, and rightly: the manual promises `forged`, not that nothing goes out. A console that says `accepted` before it knows still fails. Either side of the race passes, so nothing shows that both are played |
 | two tests of a late start hear an answer, or look once | they had waited out a minute that is gone. No assertion changed | as strict: `look` no longer takes a time, and `LateStartStory` waits 80 s for a guess |
 
-One more has had no second reader. The audit now lets a row whose two ages differ have the battery of its unit's *next* state (seed 7601), which is **looser**. A receipt had vouched for the earlier text just after a census's call, and the later answer is dated at that call.
-Both ages were true, but the table showed the earlier state until the next census.
+One more was read later. The audit now lets a row whose two ages differ have the battery of its unit's *next* state (seed 7601), which is **looser**. A receipt had vouched for the earlier text just after a census's call, and the later answer is dated at that call.
+Both ages were true, but the table showed the earlier state until the next census. The promise is a true age for each, so the check was wrong, and a battery from any later state still fails.
