@@ -29,6 +29,8 @@ So the command says what its console knew, and all nodes call it `overridden` al
 - **"Consoles can take fixed turns."** Twelve consoles had put 97 entries in the log for 79 new units. A console now moves its turn while records keep coming, and sends 79. Both take 38 s.
 - **"A count of the records is enough to check a gap."** A unit left from a drill, or a given-up history, has its own count. The answer is now a digest with the log's hash, in a key that names its history. It also replaced the minute of quiet that a late start waited.
 - **"If nobody answers for a minute, nobody has that part of the log."** That fallback had stayed. A node that hears the mesh and is not heard then called a new console's commands forged, since it still had the replaced one's key. An older script met a false `forged` once in some 700 starts, and the simulator shows this cause with a muted node. Voters have the whole log, so the fallback was never needed, and is gone.
+- **"Only an amendment renames."** An enrolment's label did too, if no record had labelled the id. It has no number, so a command by the old name could not say that it had missed it, and applied (seed 1100001011 at 8f4122fb). The search gives any founding id such a label; `provision` does only for one that was retired.
+  Overriding every command by name after such an enrolment would shut out added units, since relays cannot tell whether the id had a name. So an enrolment now leaves a name as it is, and the amendment moves it when it comes. Until then another relay, which lacks the founding name, has the enrolment's; no verdict reads it.
 - **"A revocation can simply count one generation."** A second spare would have survived it.
 
 ## What it costs

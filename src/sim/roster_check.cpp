@@ -150,7 +150,11 @@ void RosterCheck::apply(const Enrolment& enrolment, Roster& roster) {
         unit.generation = enrolment.incarnation.generation;
         if ((std::exchange(unit.is_retired, false) || enrolment.label) &&
             !std::exchange(unit.is_relabelled, true)) {
-            unit.label = enrolment.label.value_or(UnitLabel{enrolment.id, unit.label.name});
+            const std::string name = unit.label.name;
+            unit.label = enrolment.label.value_or(UnitLabel{enrolment.id});
+            if (!name.empty()) {
+                unit.label.name = name;
+            }
         }
     }
 }

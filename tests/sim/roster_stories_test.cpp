@@ -148,6 +148,30 @@ TEST_F(RosterStory, ARetiredUnitLeavesItsZonesAndItsSeat) {
     mesh.call(console, [](Node& at, Instant) { EXPECT_THAT(at.units(), Not(Contains(gate))); });
 }
 
+// The register has renamed the id, but the new unit's enrolment reaches the log before that record.
+TEST_F(RosterStory, AnEnrolmentTakesNoNameFromUnderACommand) {
+    const UnitLabel renamed{gate, "west-gate", {"south"}};
+    mesh.cut(FaultKind::partition, {console});
+    const Mesh::Label close = queue({.targets = {gate}, .by_name = true});
+    office.retire({gate});
+    carry_records();
+    mesh.crash(gate);
+    office.install_new_unit(gate, renamed);
+    mesh.boot(gate);
+    ASSERT_TRUE(comes_to_be(gate, Standing::holder));
+    heal_after_restart_of({});
+    const LogIndex index = settle(close).progress.index.value();
+    EXPECT_THAT(binding(gate), ElementsAre(index));
+    relabel({renamed});
+    for (const NodeId reader : {console, gate}) {
+        mesh.call(reader, [&](Node& at, Instant) {
+            EXPECT_EQ(at.roster().name_at(gate, index), "spare");
+            EXPECT_THAT(at.roster().called("west-gate"), ElementsAre(gate));
+            EXPECT_TRUE(at.roster().has_lost_name(gate, 1, end_of_log));
+        });
+    }
+}
+
 TEST_F(RosterStory, ANodeThatStartsLateLearnsItsZonesInSeconds) {
     relabel({{gate, "spare", {"north"}}});
     send({.zone = "north"});

@@ -122,7 +122,12 @@ bool RosterLog::apply(LogIndex index, const Enrolment& enrolment) {
         return true;
     }
     if (enrolment.label) {
-        set_label(index, *enrolment.label);
+        // Only a record can take a name away, or no command could say whether its console had seen that.
+        UnitLabel label = *enrolment.label;
+        if (const std::string name = directory_.label_of(enrolment.id).name; !name.empty()) {
+            label.name = name;
+        }
+        set_label(index, std::move(label));
     } else if (was_retired) {
         // Only a record can put a unit in a zone, or relays could not tell which commands that bears on.
         UnitLabel label = directory_.label_of(enrolment.id);
