@@ -32,7 +32,7 @@ def test_ages_and_expiries_stay_true_across_a_suspend(make_mesh, tmp_path, monke
 
     sleeper.process.send_signal(signal.SIGSTOP)
     stopped = time.monotonic_ns()
-    eventually(lambda: witness.log(1, start=index)[0]["age_s"] > SLEEP_MESH_S)
+    eventually(lambda: (witness.log(1, start=index)[0]["age_s"] or 0) > SLEEP_MESH_S)
     # It wakes before its link does, so it is asked on the clock that it went to sleep with.
     mesh.medium.send_signal(signal.SIGSTOP)
     with slept.open("r+b") as file:
