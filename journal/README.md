@@ -161,6 +161,7 @@ Older topics say *parcel* for message, *piece* for fragment, *mark* for watermar
 | [Limits are judged over seeds](limits-over-seeds.md) | One table, played on eight seeds. That showed misses which one seed had hidden. |
 | [A second reading of the replaced tests](replaced-tests.md) | The easings were in tests that kept their names. Two failed once restored. |
 | [What the cures cost](cost-of-the-cures.md) | They made an incident 5% dearer and a tenth slower, mostly because new fields stopped settling after 25 s. That is mended. |
+| [What the speed work gained](what-the-speed-work-gained.md) | Incidents deliver 14% sooner and confirm 28% sooner, at the same cost. The slowest did not move. |
 
 ## The code
 
