@@ -161,3 +161,6 @@ The reader changed five more, and a second reader, who wrote none of them, read 
 
 One more was read later. The audit now lets a row whose two ages differ have the battery of its unit's *next* state (seed 7601), which is **looser**. A receipt had vouched for the earlier text just after a census's call, and the later answer is dated at that call.
 Both ages were true, but the table showed the earlier state until the next census. The promise is a true age for each, so the check was wrong, and a battery from any later state still fails.
+
+`RosterCheck`'s own roster now lets no enrolment rename an id, as the product does (seed 1100001011). Its invariant is unchanged, but it shares that rule, so `RosterStory.AnEnrolmentTakesNoNameFromUnderACommand` is the guard.
+`test_suspend.py` now waits while its witness knows no age, where it raised a `TypeError`. That change has had no second reader.
