@@ -24,3 +24,6 @@ The rule was then narrowed to meshes too small for collections, at 2 to 4.5 a se
 | `AMinuteOfThreeCommandsASecond…` | **7.3 s** on seed 6, against 5 | the same | 4.85 s |
 | the same | a cost of **0.602** on seed 1 | a console [repeats its last fragment](late-console-hides-a-message.md) only if a message lies past the cut | 0.562, and 0.598 at worst |
 | `AnUrgentCommandDoesNotWaitForCompany` | 3.01 s on seed 1, against 3 | an urgent command waits 0.78 s again, not 0.56 | a median of 1.85 s, from 1.65, and 2.85 at worst |
+
+With 0.78 s, the story of three a second failed again, at 5.38 s on seed 6: a message that is stamped outside collections may look urgent by chance, which redraws the run. Waits of 0.71 and 0.64 s passed both stories, and 0.64 s was taken for its urgent p99 (a median of 1.66 s, and 1.75 at worst).
+That is no cure for seed 6, which took 4.5 to 7.3 s over these variants. Its tail is still to be traced.
