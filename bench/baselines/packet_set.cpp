@@ -14,7 +14,7 @@ constexpr std::size_t restarts_per_summary = 4;
 // A listed packet takes about 2 bytes, and the watermarks need their share of the frame.
 constexpr std::size_t summary_bits_max = 1024;
 
-constexpr unsigned source_index_bits = 5;
+constexpr unsigned source_index_bits = std::bit_width(consoles_max - 1);
 constexpr unsigned kind_bits = 2;
 constexpr unsigned stamp_step_order = 3;
 // What a baseline's longer headers leave of a frame, with room for some watermarks.

@@ -5,6 +5,8 @@
 namespace emberline {
 namespace {
 
+constexpr std::size_t many_consoles = 32;
+
 TEST(CrowdStory, AHundredNeighboursRefillEmptyDisksAtOnce) {
     Scenario scenario = field(yard_of(120), 2);
     add_load(scenario, nodes(1, 2), 5, 0s, 60s);
@@ -43,8 +45,8 @@ TEST(CrowdStory, ThreeHundredTargetsAnswerOneConsoleAtOnce) {
 }
 
 SEEDED_STORY(CrowdStory, ThirtyTwoConsolesInOneYardFitTheirHellosAndGetTheirCommandsOut) {
-    Scenario scenario = field(yard_of(48), consoles_max);
-    add_load(scenario, nodes(1, consoles_max), 10, 0s, 30s);
+    Scenario scenario = field(yard_of(48), many_consoles);
+    add_load(scenario, nodes(1, many_consoles), 10, 0s, 30s);
     Mesh mesh{scenario};
     warm_up(mesh);
     for (const LogIndex due : {100, 200, 300}) {
@@ -55,8 +57,8 @@ SEEDED_STORY(CrowdStory, ThirtyTwoConsolesInOneYardFitTheirHellosAndGetTheirComm
 }
 
 TEST(CrowdStory, ThirtyTwoConsolesAtOneEndOfARibbonSendTheirClocksAlongIt) {
-    Scenario scenario = field(ribbon_of(3 * consoles_max), consoles_max);
-    add_load(scenario, nodes(1, consoles_max), 1, 0s, 60s);
+    Scenario scenario = field(ribbon_of(3 * many_consoles), many_consoles);
+    add_load(scenario, nodes(1, many_consoles), 1, 0s, 60s);
     std::vector<NodeConfig> configs = provision_run(scenario);
     for (NodeConfig& config : configs) {
         config.nodes_at_founding = 600;
@@ -65,6 +67,19 @@ TEST(CrowdStory, ThirtyTwoConsolesAtOneEndOfARibbonSendTheirClocksAlongIt) {
     warm_up(mesh);
     mesh.run_for(60s);
     EXPECT_TRUE(makes_progress(mesh, 120s));
+}
+
+TEST(CrowdStory, TheMostConsolesOutliveTheDeathOfAnyAndAPowerCut) {
+    Mesh mesh{field(grid_of(consoles_max + 17), consoles_max)};
+    warm_up(mesh);
+    EXPECT_TRUE(makes_progress(mesh));
+    for (std::size_t console = 4; console <= consoles_max; console += 10) {
+        mesh.crash(node(console));
+    }
+    EXPECT_TRUE(makes_progress(mesh, 60s));
+    std::ranges::for_each(mesh.running(), [&](NodeId id) { mesh.crash(id); });
+    std::ranges::for_each(mesh.nodes(), [&](NodeId id) { mesh.boot(id); });
+    EXPECT_TRUE(makes_progress(mesh, 90s));
 }
 
 }  // namespace

@@ -6,6 +6,8 @@
 namespace emberline {
 namespace {
 
+constexpr std::size_t many_consoles = 32;
+
 // Its text is unlike any other's, and it expires as commands do by default.
 void submit_routine(Mesh& mesh, NodeId console, std::size_t bytes = 200) {
     std::string text = "siren " + std::to_string(mesh.submitted().size());
@@ -31,11 +33,11 @@ SEEDED_STORY(LongStory, TheOrderResumesWithinAMinuteOfAnHourWithoutVotersWhile32
     std::vector<Point> places = grid_of(49);
     Random random{Seed{1}};
     shuffle(random, places);
-    Mesh mesh{field(places, consoles_max)};
+    Mesh mesh{field(places, many_consoles)};
     warm_up(mesh);
     const std::vector<NodeId> away = crash_most_voters(mesh);
     for (std::size_t turn = 0; mesh.now() < 1h; ++turn, mesh.run_for(250ms)) {
-        if (const NodeId console = node(1 + turn % consoles_max); mesh.host(console).is_up()) {
+        if (const NodeId console = node(1 + turn % many_consoles); mesh.host(console).is_up()) {
             submit_routine(mesh, console);
         }
     }
@@ -45,15 +47,15 @@ SEEDED_STORY(LongStory, TheOrderResumesWithinAMinuteOfAnHourWithoutVotersWhile32
 }
 
 SEEDED_STORY(LongStory, TheOrderResumesAfterEachOf32ConsolesHasStampedAllItMayOnAnIslandOfItsOwn) {
-    std::vector<Point> places = grid_of(2 * consoles_max);
-    for (std::size_t pair = 0; pair < consoles_max; ++pair) {
-        places[pair] = grid_of(2 * consoles_max)[2 * pair];
-        places[consoles_max + pair] = grid_of(2 * consoles_max)[2 * pair + 1];
+    std::vector<Point> places = grid_of(2 * many_consoles);
+    for (std::size_t pair = 0; pair < many_consoles; ++pair) {
+        places[pair] = grid_of(2 * many_consoles)[2 * pair];
+        places[many_consoles + pair] = grid_of(2 * many_consoles)[2 * pair + 1];
     }
-    Mesh mesh{field(places, consoles_max)};
+    Mesh mesh{field(places, many_consoles)};
     warm_up(mesh);
-    for (std::size_t console = 1; console <= consoles_max; ++console) {
-        mesh.cut(FaultKind::partition, {node(console), node(consoles_max + console)});
+    for (std::size_t console = 1; console <= many_consoles; ++console) {
+        mesh.cut(FaultKind::partition, {node(console), node(many_consoles + console)});
         for (std::size_t left = Caps{}.unaccepted_fragments + 1; left > 0; --left) {
             submit_routine(mesh, node(console));
         }

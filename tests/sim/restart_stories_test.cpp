@@ -143,11 +143,11 @@ TEST(RestartStory, EveryNodeOfAnIdleFieldCatchesUpAfterAPowerCut) {
 
 // The simulator fails on a frame that is too long.
 TEST(RestartStory, AHelloHasRoomForOffersOfTimeBesideACensusAndTheWaysToThirtyTwoConsoles) {
-    Mesh mesh{field(yard_of(64), consoles_max)};
+    Mesh mesh{field(yard_of(64), 32)};
     warm_up(mesh);
     mesh.run_for(60s);
     std::vector<NodeId> spare = non_voters(mesh);
-    std::erase_if(spare, [](NodeId id) { return id <= node(consoles_max); });
+    std::erase_if(spare, [](NodeId id) { return id <= node(32); });
     for (const NodeId id : mesh.nodes()) {
         mesh.call(id, [](Node& at, Instant) { at.report_state({50, std::string(32, 'x')}); });
     }

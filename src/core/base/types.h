@@ -42,9 +42,10 @@ using LogHash = std::uint64_t;   // covers an entry and all before it
 using ViewNumber = std::uint32_t;
 using SourceIndex = std::uint8_t;  // a source's place in its views; it keeps it for life
 using VoterIndex = std::uint8_t;   // a voter's place in one view
+using SourceSet = std::uint64_t;   // a bit for each source index
 
 inline constexpr std::size_t units_max = 65535;
-inline constexpr std::size_t consoles_max = 32;
+inline constexpr std::size_t consoles_max = 64;
 inline constexpr std::size_t voters_max = 9;
 // With a fifth of the units dead on arrival, so many lack a quorum once in a thousand meshes.
 inline constexpr std::size_t founders_max = 31;

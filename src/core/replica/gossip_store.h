@@ -48,7 +48,10 @@ struct Notice {
     auto operator<=>(const Notice&) const = default;
 };
 
-inline constexpr std::size_t notice_bytes_max = 1024;
+// Only a decision among the most sources needs so much.
+inline constexpr std::size_t notice_bytes_max = 2048;
+// What can be split or shortened keeps to this, since a notice is passed on only once it is whole.
+inline constexpr std::size_t usual_notice_bytes_max = 1024;
 
 // The notices that a node currently holds. Their owners post and retire them, and a transport spreads them.
 class GossipStore {

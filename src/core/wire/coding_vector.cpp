@@ -12,7 +12,7 @@ namespace emberline {
 
 namespace {
 
-constexpr unsigned source_count_bits = 5;
+constexpr unsigned source_count_bits = 6;
 constexpr unsigned width_order = 2;
 constexpr Generation generation_limit = Generation{1} << 34U;  // past any slot's, and within a column's bits
 static_assert(consoles_max == 1U << source_count_bits);

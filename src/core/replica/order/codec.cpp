@@ -11,10 +11,35 @@ constexpr unsigned stamp_order = 10;
 
 // Ends are rare. They stand before a list by source index, and are announced by a length that no such list
 // has, so a record without them keeps the bytes, and a view the name, that it has in every disk format.
-constexpr std::uint64_t ends_follow = consoles_max + 1;
+constexpr std::uint64_t ends_follow = 33;
 // Likewise.
 constexpr std::uint64_t goes_on_mark = ends_follow + 1;
 constexpr std::uint64_t founding_follows = goes_on_mark + 1;
+constexpr std::uint64_t marks = 3;
+
+// A set of sources is written in halves, and this bit of the lower says that the upper follows.
+constexpr unsigned half_bits = 32;
+constexpr SourceSet upper_half_follows = bit(half_bits);
+constexpr SourceSet half_max = upper_half_follows - 1;
+
+// The length of a list by source index skips the marks.
+void write_by_source(BitWriter& out, const auto& list) {
+    out.number(list.size() + (list.size() < ends_follow ? 0 : marks));
+    for (const auto& item : list) {
+        write(out, item);
+    }
+}
+
+void read_by_source(BitReader& in, auto& list) {
+    const std::uint64_t length = in.number_up_to(consoles_max + marks);
+    if (length >= ends_follow && length < ends_follow + marks) {
+        in.fail();
+    }
+    list.resize(length < ends_follow ? length : length - marks);
+    for (auto& item : list) {
+        read(in, item);
+    }
+}
 
 bool take_mark(BitReader& in, std::uint64_t mark) {
     BitReader ahead = in;
@@ -38,6 +63,18 @@ void read_ends(BitReader& in, std::vector<Stamp>& ends) {
     }
 }
 }  // namespace
+
+void write_source_set(BitWriter& out, SourceSet sources) {
+    out.number(sources > half_max ? (sources & half_max) | upper_half_follows : sources);
+    if (sources > half_max) {
+        out.bits(sources >> half_bits, half_bits);
+    }
+}
+
+SourceSet read_source_set(BitReader& in) {
+    const SourceSet lower = in.number_up_to(half_max | upper_half_follows);
+    return lower > half_max ? (lower & half_max) | in.bits(half_bits) << half_bits : lower;
+}
 
 void write(BitWriter& out, std::uint64_t number) {
     out.number(number, count_order);
@@ -158,7 +195,9 @@ void write(BitWriter& out, const View& view) {
         write(out, view.resumptions);
     }
     write_ends(out, view.ends);
-    write_all(out, view.sources, view.source_indexes_changed, view.voters);
+    write_by_source(out, view.sources);
+    write_source_set(out, view.source_indexes_changed);
+    write(out, view.voters);
 }
 
 void read(BitReader& in, View& view) {
@@ -170,7 +209,8 @@ void read(BitReader& in, View& view) {
         read(in, view.resumptions, resumptions_max);
     }
     read_ends(in, view.ends);
-    read_all(in, view.sources, view.source_indexes_changed);
+    read_by_source(in, view.sources);
+    view.source_indexes_changed = read_source_set(in);
     read(in, view.voters, view.number == 0 ? founders_max : voters_max);
     if (view.voters.empty()) {
         in.fail();
@@ -188,11 +228,13 @@ void read(BitReader& in, Seating& seating) {
 }
 
 void write(BitWriter& out, const Change& change) {
-    write_all(out, change.dropped, change.joined, change.seated);
+    write_source_set(out, change.dropped);
+    write_all(out, change.joined, change.seated);
 }
 
 void read(BitReader& in, Change& change) {
-    read_all(in, change.dropped, change.joined);
+    change.dropped = read_source_set(in);
+    read(in, change.joined);
     read(in, change.seated, voters_max);
 }
 
@@ -203,7 +245,8 @@ void write(BitWriter& out, const Decision& decision) {
         out.number(goes_on_mark);
     }
     write_ends(out, decision.ends);
-    write_all(out, decision.counts, decision.change);
+    write_by_source(out, decision.counts);
+    write(out, decision.change);
 }
 
 void read(BitReader& in, Decision& decision) {
@@ -211,7 +254,8 @@ void read(BitReader& in, Decision& decision) {
     read(in, decision.length);
     decision.goes_on = take_mark(in, goes_on_mark);
     read_ends(in, decision.ends);
-    read_all(in, decision.counts, decision.change);
+    read_by_source(in, decision.counts);
+    read(in, decision.change);
 }
 
 void write(BitWriter& out, const Plan& plan) {

@@ -47,6 +47,9 @@ void read(BitReader& in, Change& change);
 void read(BitReader& in, Decision& decision);
 void read(BitReader& in, Plan& plan);
 
+void write_source_set(BitWriter& out, SourceSet sources);
+[[nodiscard]] SourceSet read_source_set(BitReader& in);
+
 template <class T>
 void write(BitWriter& out, const std::optional<T>& value) {
     out.flag(value.has_value());

@@ -7,7 +7,7 @@ namespace emberline::ordering {
 
 namespace {
 constexpr std::size_t head_bytes_max = 20;
-constexpr std::size_t part_bytes_max = notice_bytes_max - head_bytes_max;
+constexpr std::size_t part_bytes_max = usual_notice_bytes_max - head_bytes_max;
 constexpr std::size_t parts_max = 2;
 static_assert(message_bytes_max <= parts_max * part_bytes_max);
 constexpr unsigned kind_bits = 2;

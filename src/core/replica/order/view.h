@@ -10,10 +10,9 @@
 
 namespace emberline::ordering {
 
-using SourceSet = std::uint32_t;
 using VoterSet = std::uint32_t;
-constexpr std::uint32_t bit(std::size_t place) {
-    return std::uint32_t{1} << place;
+constexpr std::uint64_t bit(std::size_t place) {
+    return std::uint64_t{1} << place;
 }
 
 // Far past any real stamp or count, and far enough from overflow that sums of them are safe.

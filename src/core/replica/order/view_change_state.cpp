@@ -42,7 +42,8 @@ Promise read_promise(BitReader& in, const View& view, VoterIndex voter_index, Ba
     if (promise.memory != Memory::named) {
         read(in, promise.boot);
     }
-    read_all(in, promise.held, promise.accepted, promise.laggards);
+    read_all(in, promise.held, promise.accepted);
+    promise.laggards = read_source_set(in);
     promise.held.through += view.start.through;
     promise.held.messages += view.start.messages;
     return promise;
@@ -142,7 +143,8 @@ void ViewChangeState::post(NodeId voter, const Promise& promise) {
     }
     const Tally held{promise.held.through - view_.start.through,
                      promise.held.messages - view_.start.messages};
-    write_all(out, held, promise.accepted, promise.laggards);
+    write_all(out, held, promise.accepted);
+    write_source_set(out, promise.laggards);
     say(Topic::promise, voter, promise.ballot.round, std::move(out).take());
 }
 

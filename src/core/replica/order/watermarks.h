@@ -47,12 +47,11 @@ constexpr bool are_of_two_histories(ViewNumber one, ViewNumber other) {
 // The part of the newest decided view that a transport needs.
 struct Membership {
     ViewNumber number = 0;
-    Stamp start = 0;                     // the previous view's cut
-    std::vector<NodeId> source_indexes;  // each source index's console, or no_node; the last is in use
-    std::vector<NodeId> voter_indexes;   // the voters
-    std::uint32_t source_indexes_changed =
-        0;                            // a bit for each source index that lost or gained a source at `start`
-    std::vector<BootId> voter_boots;  // by voter index
+    Stamp start = 0;                       // the previous view's cut
+    std::vector<NodeId> source_indexes;    // each source index's console, or no_node; the last is in use
+    std::vector<NodeId> voter_indexes;     // the voters
+    SourceSet source_indexes_changed = 0;  // those that lost or gained a source at `start`
+    std::vector<BootId> voter_boots;       // by voter index
     Lineage lineage;
 
     [[nodiscard]] std::optional<SourceIndex> source_index_of(NodeId node) const {

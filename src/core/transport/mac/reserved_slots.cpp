@@ -1,5 +1,7 @@
 #include "core/transport/mac/reserved_slots.h"
 
+#include <boost/container/small_vector.hpp>
+
 namespace emberline {
 
 namespace {
@@ -7,26 +9,37 @@ namespace {
 constexpr int dense_post_neighbours_min = 3;  // consoles, among many relays
 // Twelve consoles and the voters. More would leave too little for the relays that carry commands away.
 constexpr int places = 21;
-static_assert(consoles_max + voters_max <= 2 * places);
+static_assert(consoles_max + voters_max <= 4 * places);
 
 }  // namespace
 
 ReservedSlots reserved_slots_in(const Membership& membership, NodeId self,
                                 const std::function<bool(NodeId)>& is_here) {
-    std::array<SlotSet, 2> others{};  // of the first and the second to have a place
-    std::array<SlotSet, 2> own{};
+    ReservedSlots reserved;
+    std::array<int, places> holders{};
+    boost::container::small_vector<std::pair<int, int>, 2> own;  // a place, and how many have it first
     int place = 0;
     for (const auto* const nodes : {&membership.source_indexes, &membership.voter_indexes}) {
         for (const NodeId node : *nodes) {
             if (node != no_node && is_here(node)) {
-                (node == self ? own : others).at(place / places) |= spread_slot(place % places);
+                if (node == self) {
+                    own.emplace_back(place, holders.at(place));
+                }
+                ++holders.at(place);
+                reserved.all |= spread_slot(place);
             }
-            ++place;
+            place = (place + 1) % places;
         }
     }
-    return {.all = own[0] | own[1] | others[0] | others[1],
-            .own = own[0] | own[1],
-            .shared = {own[1] & others[0], own[0] & others[1]}};
+    for (int turn = 0; turn < ReservedSlots::turns; ++turn) {
+        SlotSet kept = 0;
+        for (const auto& [own_place, earlier] : own) {
+            reserved.own |= spread_slot(own_place);
+            kept |= turn % holders.at(own_place) == earlier ? spread_slot(own_place) : 0;
+        }
+        reserved.shared.at(turn) = reserved.own & ~kept;
+    }
+    return reserved;
 }
 
 ReservedSlots reserved_slots_around(const Membership& membership, const Neighbours& neighbours) {

@@ -16,11 +16,14 @@ inline constexpr int post_neighbours_min = 8;
 struct ReservedSlots {
     SlotSet all = 0;  // of those who are here
     SlotSet own = 0;
-    // In a large membership two may have one slot. These are the other's in the even and the odd turn.
-    std::array<SlotSet, 2> shared{};
+    // In a large membership up to four have one slot. These are another's, in each of twelve turns.
+    static constexpr int turns = 12;
+    std::array<SlotSet, turns> shared{};
 
     // A turn is two cycles long, since a post pools each slot in every other one.
-    [[nodiscard]] bool is_lent(Slot slot) const { return has_slot(shared[slot / cycle_slots / 2 % 2], slot); }
+    [[nodiscard]] bool is_lent(Slot slot) const {
+        return has_slot(shared[slot / cycle_slots / 2 % turns], slot);
+    }
     bool operator==(const ReservedSlots&) const = default;
 };
 

@@ -135,6 +135,23 @@ TEST(OrderCaps, ARestartedVoterStartsTimePastWhatItHadHeld) {
     EXPECT_GE(mesh.order(1).newest_stamp(), held);
 }
 
+TEST(OrderCaps, EveryNumberOfSourcesIsReadAsItWasWritten) {
+    for (std::size_t sources = 1; sources <= consoles_max; ++sources) {
+        const SourceSet ends = bit(0) | bit(sources - 1);
+        const View view = decode<View>(encode(View{.sources = std::vector<Source>(sources),
+                                                   .voters = {Member{}},
+                                                   .source_indexes_changed = ends}))
+                              .value();
+        EXPECT_EQ(view.sources.size(), sources);
+        EXPECT_EQ(view.source_indexes_changed, ends);
+        const Decision written{.counts = std::vector<std::uint64_t>(sources, 7), .change = {.dropped = ends}};
+        const Decision decision = decode<Decision>(encode(written)).value();
+        EXPECT_EQ(decision.counts, written.counts);
+        EXPECT_EQ(decision.change.dropped, ends);
+        EXPECT_FALSE(decision.goes_on);
+    }
+}
+
 // Each number is as large as a mesh's life allows.
 TEST(OrderCaps, TheLargestPromiseFitsANoticeAndTheLargestCheckpointABlob) {
     constexpr std::size_t former_consoles = 400;
@@ -145,7 +162,8 @@ TEST(OrderCaps, TheLargestPromiseFitsANoticeAndTheLargestCheckpointABlob) {
                             .counts = std::vector(consoles_max, count),
                             .change = {.dropped = ~SourceSet{0},
                                        .joined = std::vector(consoles_max, member),
-                                       .seated = std::vector(voters_max, Seating{voters_max - 1, member})}};
+                                       .seated = std::vector(voters_max, Seating{voters_max - 1, member})},
+                            .ends = std::vector(consoles_max, stamp)};
     constexpr std::size_t rest_of_a_promise_bytes = 80;
     EXPECT_LE(encode(decision).size() + rest_of_a_promise_bytes, notice_bytes_max);
 

@@ -145,7 +145,7 @@ TEST_F(Orders, AChangeTooLongForOneOrderTakesSeveralAndTheLargestMeshFitsItsPage
     for (std::size_t place = 0; place < history.orders.size(); ++place) {
         deliver(place + 1, history.orders[place]);
     }
-    EXPECT_EQ(chain.count(), 5);
+    EXPECT_EQ(chain.count(), 8);
     EXPECT_THAT(chain.voided(0), testing::SizeIs(what.replaced.size()));
     EXPECT_THAT(chain.former_members(), testing::IsEmpty());
     EXPECT_EQ(read_order_as<KeyPage>(history.pages.back()).value().pages, key_pages_max);

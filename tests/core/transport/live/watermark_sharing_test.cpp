@@ -9,7 +9,7 @@ namespace {
 
 constexpr Stamp base = 900;
 constexpr Origin origin{.slot = 1000};
-constexpr std::size_t ample_bits = 2000;
+constexpr std::size_t ample_bits = 4000;
 
 // A node in the largest view, whose sources have each stamped 40 messages through its commit point.
 struct Sharer {
