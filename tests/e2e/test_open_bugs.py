@@ -35,3 +35,11 @@ def test_a_reader_goes_on_from_an_entry_that_no_node_can_refill(lone_console: Li
             database.execute("DELETE FROM entries WHERE rowid = 1")
         lone_console.start()
     assert lone_console.call("GET", "/v1/log", stale="true", after_hash=cursor["hash"], **{"from": 2}).status == 200
+
+
+@open_bug("that many units could not answer within one census")
+def test_a_console_checks_the_links_of_801_units(make_mesh) -> None:
+    with setting_the_scene():
+        [console] = make_mesh(consoles=1, relays=800).consoles
+        console.start()
+    assert console.call("POST", "/v1/links").status == 200
