@@ -15,6 +15,11 @@ pkg_check_modules(SYSTEMD REQUIRED IMPORTED_TARGET libsystemd)
 pkg_check_modules(UTF8PROC REQUIRED IMPORTED_TARGET libutf8proc)
 pkg_check_modules(XXHASH REQUIRED IMPORTED_TARGET libxxhash)
 pkg_check_modules(ZSTD REQUIRED IMPORTED_TARGET libzstd)
+# Versions of zstd make different blocks, and a block's length decides whether a broadcast is signed. Two
+# consoles must agree on that for a retry, so the program carries its own copy.
+find_library(ZSTD_ARCHIVE libzstd.a HINTS ${ZSTD_LIBRARY_DIRS} REQUIRED)
+set_target_properties(PkgConfig::ZSTD PROPERTIES INTERFACE_LINK_LIBRARIES ${ZSTD_ARCHIVE}
+                      INTERFACE_LINK_OPTIONS LINKER:--exclude-libs,libzstd.a)
 
 if(BUILD_TESTING)
   find_package(GTest REQUIRED)

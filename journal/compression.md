@@ -42,3 +42,14 @@ Two limits stand:
 
 - Of 50,000 blocks with one bit flipped, 2,912 unpacked under one of those two versions and not under the other. None gave two different texts. No console sends such a block, and a unit that lies can already fork the log.
 - Two tries of a broadcast may be under way at once from consoles with different versions, and their blocks fall on either side of the length that is signed. If the unsigned one comes first, it reads `unproven`, and the other `applies` in place of `repeat`.
+
+## Two versions of zstd, and one retry
+
+With 1.5.7 at one console and 1.5.4 at another, one payload packed to 153 and 151 bytes. Only the shorter had room for a signature. Sent at once under one key, they were logged as `unproven` and then `applies`, since a longer unsigned try may be a forger's.
+
+| option | verdict |
+| --- | --- |
+| call the signed try a repeat | anyone with the mesh's key could void a signed command |
+| sign every keyed broadcast of a mesh with samples | what does not shrink takes two frames, which breaks the cost |
+| sign within a margin past the limit | the same for those lengths, and nothing bounds how far versions differ |
+| **link zstd into the program** | one package makes one block. Builds from source with different versions keep the fault, and the manual says so |

@@ -27,6 +27,8 @@ foreach(unit emberline.service emberline-bridge.service emberline-act@.service)
 endforeach()
 install(FILES packaging/defaults RENAME emberline DESTINATION /etc/default COMPONENT service EXCLUDE_FROM_ALL)
 install(FILES CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DOCDIR} COMPONENT node)
+install(FILES /usr/share/doc/libzstd-dev/copyright RENAME copyright.zstd DESTINATION ${CMAKE_INSTALL_DOCDIR}
+        COMPONENT node)
 install(FILES /usr/share/doc/libjs-leaflet/copyright RENAME copyright.leaflet DESTINATION ${CMAKE_INSTALL_DOCDIR}
         COMPONENT node)
 
@@ -73,7 +75,7 @@ if(CMAKE_CROSSCOMPILING)
   set(CPACK_DEBIAN_UNIT_PACKAGE_SHLIBDEPS OFF)
   string(APPEND CPACK_DEBIAN_UNIT_PACKAGE_DEPENDS ", libc6 (>= 2.36), libcsv3, libfmt9, libgcc-s1, libisal2, "
          "libmosquitto1, libspdlog1.10-fmt9, libsqlite3-0, libssl3, libstdc++6 (>= 12), libsystemd0, "
-         "libutf8proc2, libxxhash0, libzstd1")
+         "libutf8proc2, libxxhash0")
 endif()
 
 include(CPack)

@@ -4,6 +4,7 @@ import base64
 import json
 import random
 import shutil
+import subprocess
 
 import pytest
 from test_proofs import edit_document
@@ -96,6 +97,12 @@ def test_later_bundles_get_the_dictionary_and_it_never_changes(sampled_mesh, cli
     cli(*again)
     (folder / "samples.txt").write_text(SAMPLES + "\nopen")
     assert "never changes" in cli(*again, code=2).stderr
+
+
+def test_no_machine_s_own_libzstd_makes_the_blocks(emberline):
+    imported = subprocess.check_output(["nm", "--dynamic", "--undefined-only", emberline], text=True)
+    assert "sqlite3_" in imported
+    assert "ZSTD_" not in imported
 
 
 def test_unfit_samples_are_refused_before_anything_is_written(cli, tmp_path):
