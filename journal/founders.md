@@ -54,3 +54,19 @@ These are binomial figures. The count is odd, since an even one is worse than th
 still sees nine. Founding 600 nodes takes 10 to 13 s. `duds` delivered everything on seeds 101 to 120.
 
 Founders were at first listed by id, and view 1 took the first nine that answered: so the lowest ids, which tend to be dropped side by side. The list is now in the order of the lots, after the nine chosen by place.
+
+## A drop that works from its first dozen
+
+With 18 of 31 founders drawn from the whole roster, nothing was ordered until half of it had landed. Any two sets that may found must meet, so if some dozen may, the rest must not: that dozen has to be named.
+
+| who founds | why not, or why |
+| --- | --- |
+| the first console alone | one copied or lost disk founds twice, or never |
+| a majority of the consoles | a roster may hold 200, most of them spares |
+| the relays nearest to the first console, always | a guess at the order of the drop. Every mesh would begin with its voters in one spot, and with a fifth dead on arrival one in ten would not begin |
+| `go-on` at the first dozen | the other founders could still begin a second order |
+| **the roster's first `wave`** | chosen. A roster without that column founds as before |
+
+Only the last was built. Moves of voters had ended after four rounds, and needed a field four hops wide, so the first dozen would have kept every seat. Now a cramped voter's offer stands until a relay three hops from all the others takes it.
+
+On a field of 991 that grew from a first wave of 50, by 25 relays every 8 s and at one command a second, all 373 commands were delivered, and accepted within 7.4 s. The cost was 1.44, over half of it the newcomers' hellos and refill. That is one run.

@@ -16,6 +16,7 @@
 #include "field/founding_folder.h"
 #include "field/naming.h"
 #include "field/roster_records.h"
+#include "scenario/provisioning.h"
 
 namespace emberline {
 namespace {
@@ -199,7 +200,7 @@ Bundle draw_mesh(const Roster& roster, std::span<const NodeId> not_founders, int
     }
     return {.config = {.mesh = MeshId{fresh_number()},
                        .key = fresh_key(),
-                       .founders = choose_founders(candidates),
+                       .founders = choose_founders(first_to_land(candidates)),
                        .radio = {.slowdown = slowdown},
                        .nodes_at_founding = roster.units.size()}};
 }

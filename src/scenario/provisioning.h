@@ -11,6 +11,9 @@ namespace emberline {
 // How many founders a mesh with so many relays has, if it has that many nodes. An even number would need as
 // many answers as the next odd one, from fewer.
 [[nodiscard]] std::size_t founder_count(std::size_t relays);
+// The earliest waves of a drop that have nine units together. Only these found the mesh, so it works before
+// the rest have landed, and the rest cannot found another.
+[[nodiscard]] std::vector<Unit> first_to_land(std::vector<Unit> units);
 
 // Draws up to `count` founders, and their boot ids: relays, topped up with consoles if there
 // are too few. Positions play no part.

@@ -76,6 +76,7 @@ Roster read_roster(const std::filesystem::path& path) {
     // A map program numbers its rows under id.
     const std::optional<CsvColumn> other_id = table.find_column("unit id|node id");
     const CsvColumn role = table.column(role_names);
+    const std::optional<CsvColumn> wave = table.find_column("wave");
     const PlaceColumns places{table};
 
     Roster roster{.path = path};
@@ -91,6 +92,9 @@ Roster read_roster(const std::filesystem::path& path) {
         }
         unit.place = places.read(table);
         unit.label = labels.read(table, unit.id);
+        if (wave && !table.text(*wave).empty()) {
+            unit.wave = static_cast<int>(table.integer(*wave, 0, node_id_max));
+        }
         if (const auto [first, is_new] = lines.emplace(unit.id, unit.line); !is_new) {
             roster.fail(unit, fmt::format("is already on line {}", first->second));
         }

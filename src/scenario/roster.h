@@ -22,6 +22,7 @@ struct Unit {
     std::optional<Point> place;
     std::size_t line = 0;  // in its file, for messages
     UnitLabel label;
+    std::optional<int> wave;  // of the drop. Those with none come last
 };
 
 struct Roster {
@@ -49,7 +50,7 @@ struct Roster {
 
 [[nodiscard]] NodeId node_id_in(const CsvReader& table, CsvColumn column);
 
-// Columns: id and role; and, if you like, name, zone, kind, and x_m and y_m, or latitude and longitude.
+// Columns: id and role; and, if you like, name, zone, kind, wave, and x_m and y_m, or latitude and longitude.
 // Throws InputError.
 [[nodiscard]] Roster read_roster(const std::filesystem::path& path);
 // Every unit needs a place.

@@ -44,6 +44,7 @@ struct ScenarioNode {
     Point place;                  // until time 0
     std::vector<Waypoint> moves;  // in time order, none before time 0
     UnitLabel label;
+    std::optional<int> wave;  // of the drop
 };
 
 struct ListedLink {

@@ -85,8 +85,11 @@ void read_nodes(const std::filesystem::path& path, bool needs_positions, Scenari
         if (needs_positions && !unit.place) {
             roster.fail(unit, "has no place; give x_m and y_m, or latitude and longitude");
         }
-        scenario.nodes.push_back(
-            {.id = unit.id, .role = unit.role, .place = unit.place.value_or(Point{}), .label = unit.label});
+        scenario.nodes.push_back({.id = unit.id,
+                                  .role = unit.role,
+                                  .place = unit.place.value_or(Point{}),
+                                  .label = unit.label,
+                                  .wave = unit.wave});
     }
 }
 

@@ -33,6 +33,20 @@ def test_a_spreadsheet_is_planned_provisioned_and_installed(cli, tmp_path):
     assert cli("provision", "site.csv", "--replace", "3,4", "--json")["replaced"] == [3, 4]
 
 
+def test_a_mesh_works_from_its_first_wave_and_later_units_join(make_mesh, cli):
+    mesh = make_mesh(consoles=1, relays=59)
+    rows = [f"{unit},relay,{1 if unit <= 4 else 2 if unit <= 10 else ''}" for unit in range(2, 61)]
+    (mesh.folder / "waves.csv").write_text("\n".join(["id,role,Wave", "1,console,", *rows]))
+    assert sorted(cli("provision", "waves.csv", "--out", "waves", "--json")["founders"]) == [*range(2, 11)]
+    for node in mesh.nodes:
+        node.bundle = mesh.folder / "waves" / str(node.id)
+    for node in mesh.nodes[:10]:
+        node.start()
+    sent = mesh.consoles[0].send(b"close")
+    mesh.nodes[10].start()
+    assert mesh.nodes[10].log(1)[0]["index"] == sent["index"]
+
+
 def test_a_second_roster_is_told_which_of_its_ids_were_taken(cli, tmp_path):
     (tmp_path / "north.csv").write_text("id,role\n1,console\n2,relay\n3,relay\n")
     (tmp_path / "south.csv").write_text("id,role\n2,relay\n3,relay\n4,relay\n")

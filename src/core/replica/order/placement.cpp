@@ -63,9 +63,7 @@ Move best_move(const Leavers& leavers, const std::vector<Candidate>& candidates)
         for (std::size_t candidate = 0; candidate < candidates.size(); ++candidate) {
             const int gain =
                 cost_of(place, voter_index) - cost_of(candidates[candidate].after_moves, voter_index);
-            if (gain > best.gain &&
-                hops_apart_min - hops_too_near(candidates[candidate].after_moves, voter_index) >=
-                    hops_apart_for_a_move) {
+            if (gain > best.gain && !is_cramped(candidates[candidate].after_moves, voter_index)) {
                 best = {candidate, voter_index, gain};
             }
         }
@@ -107,6 +105,10 @@ std::optional<Hops> place_of(const Siting& siting) {
 
 bool has_room_to_move(const Hops& place) {
     return std::ranges::max(place) > hops_apart_for_a_move;
+}
+
+bool is_cramped(const Hops& place, VoterIndex voter_index) {
+    return hops_apart_min - hops_too_near(place, voter_index) < hops_apart_for_a_move;
 }
 
 int hops_too_near(const Hops& place, VoterIndex voter_index) {

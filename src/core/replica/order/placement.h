@@ -13,6 +13,9 @@ namespace emberline::ordering {
 [[nodiscard]] std::optional<Hops> place_of(const Siting& siting);
 // Whether the field is wide enough for a move to make any difference.
 [[nodiscard]] bool has_room_to_move(const Hops& place);
+// Whether any move that is allowed would put that voter further from its fellows, as after the first wave of
+// a drop.
+[[nodiscard]] bool is_cramped(const Hops& place, VoterIndex voter_index);
 // By how much that voter's nearest fellow is too near.
 [[nodiscard]] int hops_too_near(const Hops& place, VoterIndex voter_index);
 
