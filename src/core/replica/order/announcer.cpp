@@ -5,6 +5,7 @@ namespace emberline::ordering {
 namespace {
 // With no console in reach, the acceptances are left this long to settle on the voters' disks.
 constexpr Duration console_awaited = std::chrono::seconds{10};
+constexpr int console_awaited_stretches = 6;
 }  // namespace
 
 void Announcer::start_view() {
@@ -34,7 +35,7 @@ bool Announcer::are_orders_settled(Timers& timers, const Decision& decision) con
         }
         const auto added = added_at_.find(joined.node);
         return added != added_at_.end() && joined.node != common_.self.node &&
-               timers.reached(added->second + console_awaited);
+               timers.reached(added->second + console_awaited + 2 * common_.width.stretch_at_most());
     });
 }
 
@@ -54,7 +55,8 @@ void Announcer::step(Timers& timers) {
     // Every later proposal repeats the chosen one.
     const bool is_saved = !needs_console || view_change.saved_by_console() >= chosen->ballot;
     if ((is_saved && are_orders_settled(timers, chosen->decision)) ||
-        unannounced_.lasted(timers, true, console_awaited)) {
+        unannounced_.lasted(timers, true,
+                            console_awaited + console_awaited_stretches * common_.width.stretch_at_most())) {
         view_change.post(chosen->decision);
     }
 }

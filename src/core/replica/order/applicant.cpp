@@ -132,7 +132,7 @@ void Applicant::ask(Timers& timers, bool has_commands) {
 void Applicant::withdraw(Timers& timers) {
     if (std::exchange(has_asked_, false) && !is_outbid()) {
         bid(true);
-        withdrawn_by_ = timers.now() + withdrawal_time;
+        withdrawn_by_ = timers.now() + withdrawal_time + 4 * common_.stretch();
     }
     if (withdrawn_by_ && timers.reached(*withdrawn_by_)) {
         withdrawn_by_.reset();

@@ -5,6 +5,7 @@
 #include "core/replica/order/timeline.h"
 #include "core/replica/order/view_change_state.h"
 #include "core/replica/order/voter_watch.h"
+#include "core/replica/order/width.h"
 
 namespace emberline::ordering {
 
@@ -17,6 +18,7 @@ struct Common {
     ViewChangeState& view_change;
     const VoterWatch& voter_watch;
     const Siting& siting;
+    const Width& width;
     const Credentials& credentials;
     Caps caps;
     Stamp clock_step = 1;
@@ -25,6 +27,7 @@ struct Common {
     Stamp pulse_asked = 0;  // some node waits for the commit point to reach this
 
     [[nodiscard]] const View& view() const { return timeline.view(); }
+    [[nodiscard]] Duration stretch() const { return width.stretch(); }
     // All that it knows of, revoked ones included.
     [[nodiscard]] std::set<NodeId> consoles() const {
         std::set<NodeId> nodes = view_change.barred().added_consoles;

@@ -75,7 +75,7 @@ void ConsoleRole::call_voters(Timers& timers) {
     ViewChangeState& view_change = common_.view_change;
     if (!call_ends_) {
         const View& view = common_.view();
-        call_ends_ = timers.now() + call_time;
+        call_ends_ = timers.now() + call_time + 2 * common_.stretch();
         view_change.post(
             Call{view_change.call().number + 1,
                  (bit(view.voters.size()) - 1) & ~bit(view.voter_index_of(common_.self.node).value())});

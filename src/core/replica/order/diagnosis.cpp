@@ -37,6 +37,11 @@ VoterSet voters_where(const View& view, const auto& holds) {
 }
 }  // namespace
 
+// A message, the clocks and the votes each cross the field.
+Duration Diagnosis::delay() const {
+    return std::max(delay_, 3 * common_.stretch());
+}
+
 bool Diagnosis::is_waiting() const {
     const View& view = common_.view();
     return common_.timeline.backlog() > 0 || view.number == 0 || common_.view_change.is_view_frozen();
@@ -71,7 +76,7 @@ void Diagnosis::update(Instant now) {
 
 // The newest round that every running voter has had time to follow.
 std::uint64_t Diagnosis::round_owed(Instant now) const {
-    return now >= round_since_ + follow_time_max ? round_ : round_before_;
+    return now >= round_since_ + follow_time_max + 3 * common_.stretch() ? round_ : round_before_;
 }
 
 // A promise outlives the boot that made it.
@@ -81,7 +86,8 @@ VoterSet Diagnosis::unanswered(Instant now) const {
     return voters_where(common_.view(), [&](VoterIndex voter_index) {
         const auto promise = promises.find(voter_index);
         return common_.view_change.stand_in() != no_node || promise == promises.end() ||
-               promise->second.ballot.round < owed || now >= heard_.at(voter_index).last + life_sign_awaited;
+               promise->second.ballot.round < owed ||
+               now >= heard_.at(voter_index).last + life_sign_awaited + common_.stretch();
     });
 }
 
@@ -117,7 +123,7 @@ VoterSet Diagnosis::explain_pause(Instant now, OrderStatus& status) const {
     }
     status.pause = status.waiting_for.empty() ? Pause::catching_up : Pause::sources;
     if ((status.pause == Pause::sources || end_due_since_) && timeline.has_reached_view() &&
-        now >= status.paused_since.value() + delay_ + freeze_time_max) {
+        now >= status.paused_since.value() + delay() + freeze_time_max) {
         status.pause = Pause::voters;
         return unanswered(now);
     }
@@ -169,9 +175,9 @@ OrderStatus Diagnosis::status(Instant now, SourceState admission) const {
     std::ranges::transform(view.voters, std::back_inserter(status.voters), &Member::node);
     std::ranges::remove_copy(common_.timeline.membership().source_indexes, std::back_inserter(status.sources),
                              no_node);
-    if (is_waiting() && (view.number == 0 || now >= waiting_since_ + delay_ + pause_min)) {
+    if (is_waiting() && (view.number == 0 || now >= waiting_since_ + delay() + pause_min)) {
         status.paused_since = waiting_since_;
-    } else if (end_due_since_ && now >= *end_due_since_ + delay_ + freeze_time_max) {
+    } else if (end_due_since_ && now >= *end_due_since_ + delay() + freeze_time_max) {
         status.paused_since = end_due_since_;
     }
     count_voters(now, status.paused_since ? explain_pause(now, status) : 0, status);

@@ -21,6 +21,7 @@ private:
         Instant last;
     };
 
+    [[nodiscard]] Duration delay() const;
     [[nodiscard]] bool is_waiting() const;
     [[nodiscard]] std::uint64_t round_owed(Instant now) const;
     [[nodiscard]] VoterSet unanswered(Instant now) const;

@@ -51,6 +51,7 @@ Engine::Engine(const OrderContext& context, const Recovered& recovered, Instant 
       saved_(read_records(recovered.records, context.config)),
       timeline_(saved_, records_, context.log, context.config.caps, context.on_history),
       view_change_(context.gossip_store, saved_.committed_state.view, context.read_go_on),
+      width_(context.config, context.gossip_store, records_, saved_.width, now),
       common_{{context.config.id, context.boot},
               records_,
               context.log,
@@ -58,6 +59,7 @@ Engine::Engine(const OrderContext& context, const Recovered& recovered, Instant 
               view_change_,
               voter_watch_,
               siting_,
+              width_,
               context.config.credentials,
               context.config.caps},
       silence_(common_),
@@ -181,6 +183,8 @@ void Engine::hear_testimonies() {
 
 void Engine::run_roles(Instant now) {
     Timers timers{now};
+    width_.step(timers);
+    view_change_.set_stretch(width_.stretch());
     salvage_.step(timers);
     split_watch_.step(timers);
     common_.is_salvage_full = salvage_.is_full();

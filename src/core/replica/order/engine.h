@@ -49,8 +49,9 @@ private:
     Saved saved_;
     Timeline timeline_;
     ViewChangeState view_change_;
-    VoterWatch voter_watch_;
-    LagWatch lag_watch_;
+    Width width_;
+    VoterWatch voter_watch_{width_};
+    LagWatch lag_watch_{width_};
     Siting siting_;
     Common common_;
     Silence silence_;

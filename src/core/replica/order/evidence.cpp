@@ -19,6 +19,10 @@ constexpr Duration first_console_awaited = 60s;
 constexpr Duration messages_awaited = 30s;
 // A checkpoint that is on its way takes some seconds for each hop.
 constexpr Duration checkpoint_awaited = 90s;
+constexpr int checkpoint_stretches = 40;
+// The promises go out and the testimony comes back, over a radio that is starting cold, and perhaps the long
+// way round a ring that the power cut has broken.
+constexpr int testimony_stretches = 4;
 // Time for a longer log, or a later view, to show.
 constexpr int standing_crossings = 2;
 // A quorum that takes longer over a round was cut apart meanwhile, or else the mesh is slow: so this doubles.
@@ -27,6 +31,10 @@ constexpr Backoff quorum_gap_max{.first = 8s, .longest = 5min};
 }  // namespace
 
 Evidence::Evidence(const Common& common) : common_(common) {}
+
+Duration Evidence::longest_trip() const {
+    return testimony_stretches * common_.width.stretch_at_most();
+}
 
 // A console that speaks in this view knows of no later one.
 bool Evidence::has_every_console_spoken() const {
@@ -56,8 +64,8 @@ void Evidence::follow_quorum(Timers& timers, Duration crossing) {
     const ViewChangeState& view_change = common_.view_change;
     const Quorum frozen = view_change.latest_round();
     const std::uint64_t round = view_change.latest_round_number();
-    if (wait_ &&
-        wait_->no_quorum.lasted(timers, !frozen.is_reached(), quorum_gap_max.least_after(quorum_gaps_))) {
+    if (wait_ && wait_->no_quorum.lasted(timers, !frozen.is_reached(),
+                                         quorum_gap_max.least_after(quorum_gaps_) + 3 * common_.stretch())) {
         ++quorum_gaps_;
         wait_.reset();
     }
@@ -80,11 +88,13 @@ bool Evidence::has_waited_for_consoles(Timers& timers, Instant since) {
     if (common_.view().number == 0 && have_all_spoken) {
         return true;
     }
+    const Duration trip = longest_trip();
+    since += trip;
     if (!timers.reached(since + (have_all_spoken ? testimony_awaited : silent_console_awaited))) {
         return false;
     }
     return view_change.testimonies().size() == common_.view().source_count() || view_change.go_on() ||
-           (console_heard_ && timers.reached(*console_heard_ + testimony_awaited)) ||
+           (console_heard_ && timers.reached(*console_heard_ + testimony_awaited + trip)) ||
            timers.reached(since + first_console_awaited);
 }
 
@@ -107,9 +117,11 @@ void Evidence::update(Timers& timers, Duration crossing) {
     const bool all_arrived = std::ranges::all_of(view_change.testimonies(), [&](const auto& testimony) {
         return timeline.proven(testimony.first) >= testimony.second.last.clock;
     });
-    const bool gives_up = wait.messages_missing.lasted(timers, !all_arrived, messages_awaited);
+    const bool gives_up =
+        wait.messages_missing.lasted(timers, !all_arrived, messages_awaited + longest_trip());
     const bool is_behind = view_change.knows_of_more_than(timeline.watermarks().commit_point.messages);
-    const bool gives_up_checkpoint = wait.checkpoint_missing.lasted(timers, is_behind, checkpoint_awaited);
+    const bool gives_up_checkpoint = wait.checkpoint_missing.lasted(
+        timers, is_behind, checkpoint_awaited + checkpoint_stretches * common_.width.stretch_at_most());
     // Each further voter's answer makes the outcome surer, so those missing get the same time.
     const bool is_everyone = view_change.promises().size() == view_change.view().voters.size();
     const Instant stood_from = is_everyone ? moved_ : std::max(moved_, wait.since);

@@ -44,6 +44,8 @@ private:
 
     void follow_quorum(Timers& timers, Duration crossing);
     [[nodiscard]] bool has_steady_quorum(std::uint64_t round) const;
+    // What the width adds to each wait.
+    [[nodiscard]] Duration longest_trip() const;
     [[nodiscard]] bool has_every_console_spoken() const;
     [[nodiscard]] bool has_waited_for_consoles(Timers& timers, Instant since);
 

@@ -37,6 +37,8 @@ constexpr Duration outage_min = 2s;
 constexpr Duration asked_pulse_time = 10s;
 constexpr Duration crossing_min = 1s;
 constexpr Duration crossing_max = 4s;
+// A message goes out and a watermark comes back, and one to spare.
+constexpr int patience_stretches = 3;
 
 constexpr Duration nearly(Duration patience) {
     return patience * 3 / 4;
@@ -81,15 +83,15 @@ void LagWatch::restart(Instant now) {
     pulse_asked_since_.reset();
     forget_waits();
     laggards_ = suspects_ = 0;
-    grace_end_ = std::max(grace_end_, now + (busy_ ? busy_view_grace : quiet_view_grace));
+    grace_end_ = std::max(grace_end_, now + (busy_ ? busy_view_grace : quiet_view_grace) + width_.stretch());
 }
 
 void LagWatch::allow_for_cold_radio(Instant now) {
-    grace_end_ = now + cold_view_grace;
+    grace_end_ = now + cold_view_grace + patience_stretches * width_.stretch();
 }
 
 Duration LagWatch::crossing() const {
-    return std::clamp(clock_.peak.get(), crossing_min, crossing_max);
+    return std::clamp(clock_.peak.get(), crossing_min + width_.stretch(), crossing_max + width_.stretch());
 }
 
 SourceSet LagWatch::unusually_silent(Instant now) const {
@@ -105,7 +107,8 @@ void LagWatch::track(Instant now, Gauge& gauge, std::size_t source_index, Stamp 
     std::optional<Wait>& wait = gauge.waits[source_index];
     if (wait && reached >= wait->until) {
         const Duration waited = now - wait->since;
-        const bool was_outage = !busy_ && delay_ == Duration{} && waited > outage_min &&
+        const bool was_outage = !busy_ && delay_ == Duration{} &&
+                                waited > outage_min + patience_stretches * width_.stretch() &&
                                 gauge.last_quick_start > wait->since + waited / 2;
         gauge.peak.add(now, was_outage ? Duration{} : waited);
         if (waited < crossing_min) {
@@ -119,11 +122,12 @@ void LagWatch::track(Instant now, Gauge& gauge, std::size_t source_index, Stamp 
 }
 
 SourceSet LagWatch::judge(Timers& timers, const Gauge& gauge, const Patience& patience) {
+    const Duration trip = patience_stretches * width_.stretch();
     // Another voter may take the mesh for busy while this one does not.
-    const Duration least_anywhere = std::max(patience.least, delay_ + patience.beyond_delay);
-    const Duration least = std::max(least_anywhere, busy_ ? Duration{} : patience.least_when_quiet);
+    const Duration least_anywhere = std::max(patience.least + trip, delay_ + patience.beyond_delay);
+    const Duration least = std::max(least_anywhere, busy_ ? Duration{} : patience.least_when_quiet + trip);
     const Duration limit = std::clamp(gauge.peak.get() * patience.peak_percent / 100 + patience_margin, least,
-                                      std::max(least, patience.most));
+                                      std::max(least, patience.most + trip));
     SourceSet overdue = 0;
     for (std::size_t source_index = 0; source_index < gauge.waits.size(); ++source_index) {
         if (const std::optional<Wait>& wait = gauge.waits[source_index]) {
@@ -139,14 +143,15 @@ SourceSet LagWatch::judge(Timers& timers, const Gauge& gauge, const Patience& pa
 SourceSet LagWatch::await_pulse(Timers& timers, const Timeline& timeline, Stamp asked) {
     const bool is_asked = asked > timeline.watermarks().commit_point.through;
     pulse_asked_since_ = is_asked ? std::optional{pulse_asked_since_.value_or(timers.now())} : std::nullopt;
-    const Duration turns = turn_of_source(timeline.view(), consoles_max);
+    const Duration turns = turn_of_source(timeline.view(), consoles_max, width_.stretch()) +
+                           patience_stretches * width_.stretch();
     Instant due = idle_since_ + pulse_gap + asked_pulse_time + turns;
     if (pulse_asked_since_) {
         due = std::min(due, *pulse_asked_since_ + asked_pulse_time + turns);
     }
     // The leader may have started to wait later than the voters that freeze first.
     laggards_ = suspects_ = timers.now() >= due ? timeline.view().source_indexes_in_use() : 0;
-    return timers.reached(due + crossing_max) ? laggards_ : 0;
+    return timers.reached(due + crossing_max + width_.stretch()) ? laggards_ : 0;
 }
 
 SourceSet LagWatch::update(Timers& timers, const Timeline& timeline, Stamp pulse_asked) {

@@ -2,6 +2,7 @@
 
 #include "core/replica/order/timeline.h"
 #include "core/replica/order/timers.h"
+#include "core/replica/order/width.h"
 
 namespace emberline::ordering {
 
@@ -22,6 +23,8 @@ private:
 // the like waits that ended well.
 class LagWatch {
 public:
+    explicit LagWatch(const Width& width) : width_(width) {}
+
     // Forgets the waits under way, and allows for the new view's trip to the sources.
     void restart(Instant now);
     void set_delay(Duration delay) { delay_ = delay; }
@@ -59,6 +62,7 @@ private:
     void track(Instant now, Gauge& gauge, std::size_t source_index, Stamp reached, Stamp goal) const;
     [[nodiscard]] SourceSet judge(Timers& timers, const Gauge& gauge, const Patience& patience);
 
+    const Width& width_;
     // A live source's watermarks come in a stream, however long each one travels, so this finds a dead one
     // first.
     Gauge next_watermark_;

@@ -15,6 +15,16 @@ struct Siting {
     bool operator==(const Siting&) const = default;
 };
 
+// The fixed times allow for a field of this width.
+inline constexpr int usual_hops = 30;
+
+// A node's hops to the farthest voter or console.
+struct Farthest {
+    std::size_t living = 0;       // of those that are known to live
+    std::size_t presumed = 0;     // of all
+    bool has_all_voters = false;  // a way to each is known
+};
+
 // Ordering, as a transport sees it. Everything heard must come from a node whose membership has the same
 // number as ours. The hear_ calls are hot, so they only merge; their consequences show after settle().
 class OrderFeed {
@@ -44,6 +54,12 @@ public:
     // Sources then publish only multiples of `step` as their clocks, which take fewer bits on air.
     virtual void set_clock_step(Stamp step) = 0;
     virtual void set_siting(const Siting& siting) = 0;
+    virtual void set_farthest(Farthest farthest) = 0;
+    // The most that any node has measured, and `usual_hops` at least.
+    [[nodiscard]] virtual int width_hops() const = 0;
+    // How much longer a flood takes to cross the field than one of the usual width. A wait for something that
+    // must cross it adds this, once for each crossing.
+    [[nodiscard]] virtual Duration stretch() const = 0;
     // How long the transport may now hold watermarks back on purpose, to save airtime. No source is late
     // sooner.
     virtual void set_watermarks_delay(Duration delay) = 0;

@@ -29,7 +29,7 @@ void Planner::start_view() {
 void Planner::step(Timers& timers, bool signing_off) {
     const Timeline& timeline = common_.timeline;
     const ViewChangeState& view_change = common_.view_change;
-    const Duration turn = turn_of_source(common_.view(), source_index_);
+    const Duration turn = turn_of_source(common_.view(), source_index_, common_.stretch());
     roll_call_.step(timers, turn);
     const bool may_plan =
         !planned_ && !timeline.first_plan() && timeline.has_reached_view() && !view_change.is_view_frozen();
@@ -37,7 +37,8 @@ void Planner::step(Timers& timers, bool signing_off) {
                             silent_voter_indexes(view_change) == 0;
     // A source with a slow card stamps seconds ahead, which no other can see. So that a console which asks to
     // join does not depend on one card, the second source shares the first one's turn.
-    const Duration plan_turn = view_change.requests().empty() ? turn : std::max(turn - turn_time, Duration{});
+    const Duration plan_turn =
+        view_change.requests().empty() ? turn : std::max(turn - turn_time - common_.stretch(), Duration{});
     const bool due = change_due_.lasted(timers, is_change_due(view_change),
                                         (moves_only ? move_gather_time : gather_time) + plan_turn);
     plan_due_ = may_plan && roll_call_.is_over() && (due || signing_off);

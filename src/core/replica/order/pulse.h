@@ -13,9 +13,9 @@ inline constexpr Duration turn_time = std::chrono::seconds{3};
 // Any further sources share the last turn, or dead ones would hide a lost voter for too long.
 inline constexpr int turns_max = 12;
 
-[[nodiscard]] inline Duration turn_of_source(const View& view, std::size_t source_index) {
+[[nodiscard]] inline Duration turn_of_source(const View& view, std::size_t source_index, Duration stretch) {
     const SourceSet earlier = source_index < consoles_max ? bit(source_index) - 1 : ~SourceSet{0};
-    return std::min(std::popcount(view.source_indexes_in_use() & earlier), turns_max) * turn_time;
+    return std::min(std::popcount(view.source_indexes_in_use() & earlier), turns_max) * (turn_time + stretch);
 }
 
 // A control message with no plan may name its source's clock.

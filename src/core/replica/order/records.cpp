@@ -20,6 +20,7 @@ constexpr const char* boots_key = "order/boots";
 constexpr const char* vote_key = "order/vote";
 constexpr const char* probation_key = "order/probation";
 constexpr const char* strikes_key = "order/strikes";
+constexpr const char* width_key = "order/width";
 
 std::string message_key(const Message& message) {
     return fmt::format("{}{}/{}", message_prefix, message.source_index, message.stamp);
@@ -68,6 +69,9 @@ Saved read_records(const Records& records, const NodeConfig& config) {
     load(records, boots_key, saved.boots);
     load(records, vote_key, saved.vote);
     load(records, strikes_key, saved.strikes);
+    std::uint64_t width = 0;
+    load(records, width_key, width);
+    saved.width = {width / 2, width % 2 != 0};
     saved.on_probation = records.contains(probation_key);
     for (const auto& [key, value] : records_under(records, message_prefix)) {
         load(records, key, saved.messages.emplace_back());
@@ -123,6 +127,10 @@ void RecordKeeper::save_probation(bool on_probation) {
 
 void RecordKeeper::save_strikes(std::uint64_t strikes) {
     writes_.put(strikes_key, encode(strikes));
+}
+
+void RecordKeeper::save_width(SavedWidth width) {
+    writes_.put(width_key, encode(2 * width.steps + (width.is_known ? 1 : 0)));
 }
 
 }  // namespace emberline::ordering

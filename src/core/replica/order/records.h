@@ -11,6 +11,12 @@ namespace emberline::ordering {
 // Enough to remember the named boot of a voter that restarts again and again with no quorum in reach.
 inline constexpr std::size_t boots_kept = 32;
 
+struct SavedWidth {
+    std::uint64_t steps = 0;  // each makes the field a tenth wider than usual
+    bool is_known = false;    // or else it may be wider
+    bool operator==(const SavedWidth&) const = default;
+};
+
 struct Saved {
     CommittedState committed_state;
     std::optional<Decision> decision;  // it ended the committed state's view, at a cut not yet reached
@@ -20,6 +26,7 @@ struct Saved {
     Vote vote;
     std::uint64_t strikes = 0;
     bool on_probation = false;
+    SavedWidth width;
 };
 
 [[noreturn]] void refuse_record(const std::string& key);
@@ -39,6 +46,7 @@ public:
     WriteId save_vote(const Vote& vote);
     void save_probation(bool on_probation);
     void save_strikes(std::uint64_t strikes);
+    void save_width(SavedWidth width);
 
     [[nodiscard]] bool is_durable(WriteId write) const { return writes_.is_durable(write); }
     [[nodiscard]] std::optional<WriteId> under_way() const { return writes_.under_way(); }

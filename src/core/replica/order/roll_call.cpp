@@ -10,6 +10,7 @@ using namespace std::chrono_literals;
 
 // Time for a called voter to answer before it is replaced.
 constexpr Duration answer_time = 4s;
+constexpr int answer_stretches = 4;
 // A voter that answers but stays behind must not cause a stream of calls.
 constexpr Duration call_gap = 30s;
 constexpr Duration call_gap_amid_losses = 5s;
@@ -22,7 +23,9 @@ void RollCall::step(Timers& timers, Duration turn, VoterSet unheard) {
         call_standing_.reset();
     }
     const VoterSet silent = silent_voter_indexes(view_change);
-    is_over_ = call_standing_.lasted(timers, silent != 0, answer_time) || silent == 0;
+    is_over_ =
+        call_standing_.lasted(timers, silent != 0, answer_time + answer_stretches * common_.stretch()) ||
+        silent == 0;
 
     VoterSet unfrozen = ~VoterSet{0};
     for (const auto& [voter_index, promise] : view_change.promises()) {

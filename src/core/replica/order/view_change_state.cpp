@@ -82,8 +82,9 @@ std::vector<std::pair<NodeId, Offer>> ViewChangeState::ranked_volunteers() const
     return ranked;
 }
 
+// It must outlast the roll call that it answers.
 bool ViewChangeState::is_fresh(const Offer& offer) const {
-    return mesh_time_ <= offer.made_at + offer_life;
+    return mesh_time_ <= offer.made_at + offer_life + 5 * stretch_ / stamp_tick;
 }
 
 std::uint64_t ViewChangeState::latest_round_number() const {

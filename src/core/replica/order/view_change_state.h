@@ -71,6 +71,7 @@ public:
     void set_barred(const Barred& barred) { news_ = std::exchange(barred_, barred) != barred || news_; }
     [[nodiscard]] const Barred& barred() const { return barred_; }
 
+    void set_stretch(Duration stretch) { stretch_ = stretch; }
     void set_mesh_time(Stamp mesh_time) { mesh_time_ = mesh_time; }
     // It is so new that its node should still be running.
     [[nodiscard]] bool is_fresh(const Offer& offer) const;
@@ -192,6 +193,7 @@ private:
     Barred barred_;
     NewBoots new_boots_;
     Progress progress_heard_;
+    Duration stretch_{};
     Stamp mesh_time_ = 0;
     bool news_ = true;
     bool conflict_ = false;

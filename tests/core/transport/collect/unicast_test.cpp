@@ -79,7 +79,7 @@ TEST(Unicast, ItsAcknowledgementHasItsLengthAndOtherShapesDoNot) {
 
 TEST(Ways, DistancesComeBackRoundedAndTheFarthestAsUnknown) {
     BitWriter out;
-    write_ways(out, {{{0, 7.4F}, {1000, 12}, {}}, {{3, 5}}});
+    write_ways(out, {{{0, 7.4F}, {2000, 12}, {}}, {{3, 5}}});
     BitReader in{out.bytes()};
     const auto [read, consoles] = read_ways(in);
     EXPECT_EQ(std::tuple(consoles.at(0).distance, consoles.at(0).remoteness), std::tuple(3, 5));
@@ -89,6 +89,15 @@ TEST(Ways, DistancesComeBackRoundedAndTheFarthestAsUnknown) {
     EXPECT_EQ(read[0].remoteness, rounded_distance(7.4F));
     EXPECT_EQ(read[1].distance, distance_unknown);
     EXPECT_EQ(read[2].remoteness, distance_unknown);
+}
+
+TEST(Ways, EveryDistanceComesBackExactly) {
+    for (int steps = 0; steps <= static_cast<int>(2 * distance_unknown); ++steps) {
+        BitWriter out;
+        write_distance(out, static_cast<float>(steps) / 2);
+        BitReader in{out.bytes()};
+        ASSERT_EQ(2 * read_distance(in), static_cast<float>(steps));
+    }
 }
 
 TEST(Ways, MoreWaysThanVoterIndexesAreMalformed) {

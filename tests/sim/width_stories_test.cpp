@@ -1,0 +1,54 @@
+// Fields that a flood takes many seconds to cross.
+#include "sim/stories.h"
+
+namespace emberline {
+namespace {
+
+// Consoles 1 and 2 stand at its two ends.
+Scenario long_field(std::vector<Point> places) {
+    std::swap(places[1], places.back());
+    return field(places, 2);
+}
+
+bool is_accepted(Mesh& mesh, NodeId console, const std::string& text) {
+    const Mesh::Label command = mesh.submit(console, text);
+    return mesh.run_until([&] { return mesh.submitted().at(command).accepted_at.has_value(); }, 10min);
+}
+
+// A power cut takes an accepted command from every card but the far console's, which is back 10 s late.
+void lose_last_seconds_after(Duration calm) {
+    Mesh mesh{long_field(line_of(80))};
+    warm_up(mesh);
+    const NodeId far = node(2);
+    ASSERT_TRUE(is_accepted(mesh, node(1), "first"));
+    ASSERT_TRUE(is_accepted(mesh, far, "second"));
+    mesh.run_for(calm);
+
+    std::map<NodeId, decltype(SimulatedDisk::folder)> cards;
+    for (const NodeId one : mesh.nodes()) {
+        cards[one] = mesh.host(one).disk().folder;
+    }
+    cards.erase(far);
+    ASSERT_TRUE(is_accepted(mesh, far, "close"));
+    std::ranges::for_each(mesh.nodes(), [&](NodeId one) { mesh.crash(one); });
+    for (const auto& [one, card] : cards) {
+        mesh.host(one).disk().folder = card;
+        mesh.boot(one);
+    }
+    mesh.run_for(10s);
+    mesh.boot(far);
+    ASSERT_TRUE(is_accepted(mesh, node(1), "open"));
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.delivered_count(node(1)) == 4; }, 5min));
+    EXPECT_THAT(mesh.delivered(node(1)), ElementsAre("first", "second", "close", "open"));
+}
+
+TEST(WidthStory, AFarConsolesEvidenceComesInTime) {
+    lose_last_seconds_after(200s);
+}
+
+TEST(WidthStory, SoItDoesBeforeTheWidthIsKnown) {
+    lose_last_seconds_after(0s);
+}
+
+}  // namespace
+}  // namespace emberline
