@@ -8,6 +8,8 @@
 #include "cli/frame/command.h"
 #include "core/base/require.h"
 #include "sim/shared_warm_up.h"
+#include <fstream>
+#include "core/probe.h"
 
 namespace emberline {
 namespace {
@@ -20,9 +22,16 @@ struct Options {
 };
 
 ExitCode finish_case(WarmField& field, const Scenario& scenario, const Options& options, Output& output) {
+    std::ifstream knobs(options.out / (scenario.name + ".knobs"));
+    for (std::string word; knobs >> word;) {
+        const auto at = word.find('=');
+        setenv(("K_" + word.substr(0, at)).c_str(), word.substr(at + 1).c_str(), 1);
+    }
+    ++knob_generation; probe::on=true;
     try {
         const RecordedRun run =
             field.finish(scenario, {.folder = options.out / scenario.name, .deliveries = options.deliveries});
+        probe::dump(options.out / (scenario.name + ".legs"));
         if (run.failure) {
             throw BrokenInvariant(*run.failure);
         }

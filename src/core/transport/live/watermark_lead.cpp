@@ -23,8 +23,9 @@ constexpr float unaware_share_max = 0.01F;
 
 }  // namespace
 
-void WatermarkLead::Around::raise(Stamp told, float share) {
+void WatermarkLead::Around::raise(Stamp told, float share, float inward) {
     if (told > newest_) {
+        flow += 0.15F * (inward - flow);
         lag_ = std::min(lead_max, lag_ + static_cast<float>(told - newest_));
         newest_ = told;
     }
@@ -44,12 +45,12 @@ float WatermarkLead::Around::useful_lead_of(Stamp mine, Stamp newest_message, bo
 void WatermarkLead::raise(const Report& report, const WatermarkList& list, float share) {
     for (SourceIndex source_index = 0; source_index < list.sources.size(); ++source_index) {
         if (const auto& watermark = list.sources[source_index]) {
-            clocks_[source_index].raise(watermark->clock, share);
+            clocks_[source_index].raise(watermark->clock, share, inward);
         }
     }
     for (VoterIndex voter_index = 0; voter_index < list.held.size(); ++voter_index) {
         if (const auto& held = list.held[voter_index]) {
-            held_[voter_index].raise(*held, share);
+            held_[voter_index].raise(*held, share, inward);
         }
     }
     holding_.raise(report.holding.through, share);
@@ -61,6 +62,7 @@ void WatermarkLead::hear(const Report& report, const WatermarkList& list) {
 }
 
 void WatermarkLead::expect_mine_heard(const Report& report, const WatermarkList& list) {
+    inward = 1;
     raise(report, list, own_share);
 }
 
@@ -69,17 +71,17 @@ float WatermarkLead::value(const Watermarks& watermarks, Stamp newest_message, b
     for (SourceIndex source_index = 0; source_index < watermarks.sources.size(); ++source_index) {
         const Stamp clock = watermarks.sources[source_index].clock;
         lead += clock > watermarks.holding.through
-                    ? clocks_[source_index].useful_lead_of(clock, newest_message, at_neck)
+                    ? weight_clock(source_index) * clocks_[source_index].useful_lead_of(clock, newest_message, at_neck)
                     : 0;
     }
     for (VoterIndex voter_index = 0; voter_index < watermarks.held.size(); ++voter_index) {
         const Stamp held = watermarks.held[voter_index];
         lead +=
-            held > watermarks.stable ? held_[voter_index].useful_lead_of(held, newest_message, at_neck) : 0;
+            held > watermarks.stable ? weight_held(voter_index) * held_[voter_index].useful_lead_of(held, newest_message, at_neck) : 0;
     }
     return watermark_value * lead +
-           holding_value * holding_.useful_lead_of(watermarks.holding.through, newest_message, at_neck) +
-           commit_point_value *
+           (core ? K(WH,1) : K(WO,1)) * holding_value * holding_.useful_lead_of(watermarks.holding.through, newest_message, at_neck) +
+           K(WP,1) * commit_point_value *
                commit_point_.useful_lead_of(watermarks.commit_point.through, newest_message, at_neck);
 }
 

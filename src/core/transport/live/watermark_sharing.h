@@ -19,6 +19,7 @@ public:
     // During collections. A majority that met by chance would be known in one part of the mesh only.
     void withhold_votes(bool withholds) { withholds_votes_ = withholds; }
     void reset();
+    WatermarkLead& lead() { return lead_; }
 
 private:
     [[nodiscard]] WatermarkList all_known(const Report& report, CountBase kind) const;

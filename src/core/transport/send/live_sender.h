@@ -12,7 +12,7 @@ public:
 
     [[nodiscard]] std::optional<Slot> borrows_at(Instant now, Slot first) const override;
     [[nodiscard]] std::optional<Bid> offer(const Turn& turn) override;
-    void on_send_skipped(Instant /*now*/) override { skipped_ = last_; }
+    void on_send_skipped(Instant /*now*/) override { if (kind_==1) live_.own_skipped(); if (kind_==2) told_=before_; if (kind_) probe::count("skip"); skipped_ = last_; }
     // A symbol of those generations, if any, with this node's report.
     [[nodiscard]] Send write(const Turn& turn, std::optional<GenerationRange> generations);
 
@@ -28,7 +28,7 @@ private:
     Live& live_;
     const Presence& presence_;
     const Repair& repair_;
-    Random random_;
+    Random random_; int kind_=0; Slot told_=0, before_=0;
     Slot spoke_ = 0;
     // Writing a frame makes this node believe it heard. So one that another mesh's carrier kept back goes
     // again.
