@@ -75,8 +75,9 @@ public:
     [[nodiscard]] virtual std::optional<Draft> stamp_next(Instant now, CommandId id, StampingRoom room) = 0;
     // This source's commands up to `through` are stable, or within a decided cut.
     virtual void on_accepted(Instant now, Stamp through) = 0;
-    // No stamp past `clock` can become stable unless the voters hear from this source again.
-    virtual void on_clock(Stamp clock, Stamp stable) = 0;
+    // No stamp past `clock` can become stable unless the voters hear from this source again. The log has all
+    // through `committed`, which may lie before what is known to be stable.
+    virtual void on_clock(Stamp clock, Stamp committed) = 0;
     // The source was dropped. The next on_admitted() settles its unaccepted commands.
     virtual void on_dropped(Instant now) = 0;
 };

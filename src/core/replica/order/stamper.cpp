@@ -61,7 +61,7 @@ void Stamper::step(Timers& timers, Stamp mesh_time, std::vector<Message>& releas
     publish_clock(timers, mesh_time);
     accept_through(now, timeline.watermarks().stable);
     if (queue_knows_) {
-        queue_.on_clock(next_stamp() - 1, timeline.watermarks().stable);
+        queue_.on_clock(next_stamp() - 1, timeline.watermarks().commit_point.through);
     }
 }
 

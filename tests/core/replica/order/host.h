@@ -88,7 +88,7 @@ private:
     [[nodiscard]] bool has_next() const override { return admitted_ && stamped_ < state_.queue.size(); }
     [[nodiscard]] std::optional<Draft> stamp_next(Instant now, CommandId id, StampingRoom room) override;
     void on_accepted(Instant now, Stamp through) override;
-    void on_clock(Stamp /*clock*/, Stamp /*stable*/) override {}
+    void on_clock(Stamp /*clock*/, Stamp /*committed*/) override {}
     void on_dropped(Instant now) override;
 
     void accept_first(std::size_t count);
