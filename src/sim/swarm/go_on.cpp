@@ -47,6 +47,9 @@ std::vector<NodeId> GoOnOperator::destroy_voters(Duration limit) {
             gone.pop_back();
             continue;
         }
+        if (mesh_.host(voter).is_up()) {
+            have_own_history_ |= is_left_behind(mesh_.status(console).view, mesh_.status(voter).view);
+        }
         watch_.say(voter, "is destroyed");
         mesh_.crash(voter);
     }
@@ -91,6 +94,9 @@ std::optional<std::string> GoOnOperator::bring_back_voters(Duration limit,
     for (const NodeId voter : destroyed_) {
         watch_.say(voter, "is found");
         random_.chance(0.4) ? start_empty(voter) : mesh_.boot(voter);
+        if (have_own_history_) {
+            mesh_.host(voter).expect_other_history();
+        }
         mesh_.run_for(random_.between(0s, 5s));
     }
     mesh_.run_for(60s);

@@ -33,6 +33,7 @@ private:
     SimulatedRegister office_;
     Random random_;
     std::vector<NodeId> destroyed_;
+    bool have_own_history_ = false;  // they had gone on under an order that the console never heard of
 };
 
 }  // namespace emberline
