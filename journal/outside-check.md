@@ -120,3 +120,28 @@ It judges order, acceptance, ages, expiries, evidence and moves by the wall cloc
 
 At f7e2e90c all 16 reproductions held, and 133 older finds and two of growth, unchanged. The 30 of the table above that end were stopped as before, and were not run with edits; nor were four growth finds that need TLS.
 Two need `faketime` and two release 1.0.0, which were not at hand. The three that end as on 2.0.0 still do. `grown_mesh_costs_too_much` gave 1.02 and 0.68 on earlier builds, where growth finds 1 to 3 still broke.
+
+## The whole list, at 6f80804c
+
+| check | result |
+| --- | --- |
+| audit, 600 nodes, seed 6104 | 718,523 deliveries and 1,390 boots. Catch-up and cost were missed, and nothing else. The machine was busy, so the 130 s of load and faults were only 20 s of mesh time |
+| soak, seeds 1210001 to 1210020 | **18 held.** 1210002 and 1210013 broke `installation_unknown_without_cause` alone |
+| the 31 expected failures that had a cure, or [what stands for them](replaced-tests.md) | **30 pass.** A command of a folder's first 2 s still reads `unknown` |
+| the eight scenes, with and without their triggers | all pass, with a UUID for a key and `handoff=false` |
+| the 16 reproductions; growth finds 4 to 9; `scripts/demo` | all held |
+| the 175 older finds | **171 hold:** 140 unchanged, and 31 with edits. Three end as on 2.0.0, and `grown_mesh_costs_too_much` gave 0.83 |
+| growth finds 1 to 3 | two held. Gates beside a yard took 37.6 s to confirm on one seed of three |
+
+In both broken soaks the example shown had waited at its console through a power cut, in the folders' first two minutes. No age was too small, and nothing was wrongly called `expired` or `before`. So that is no wrong answer, but the rule stands, and fails about one seed in ten.
+
+The edits are those of [the table above](#the-older-scripts). The eight scripts that had none there now ran too, and held:
+
+| scripts | edit |
+| --- | --- |
+| the six on a mesh with no authority | Release 1.0.0 itself runs the history, and then all stop for the upgrade. A unit that the script left on its old bundle is off until it gets the new one |
+| `interrupted_rename_hides_bundles` | A running mesh. Killed at each step and run again, the rename must move the zone with one entry |
+| `wiped_console_takes_reused_key` | The retry keeps its condition. With another it is another command, as the changelog says |
+
+**A retry across versions of zstd** had been [foreseen](compression.md), and was real. With 1.5.7 at one console and 1.5.4 at another, 2 of 200 broadcasts near the signed length got blocks on either side of it.
+Sent at once under one UUID, each read `unproven` and then `applies`, and both senders were told `repeat: false`. The program has carried its own zstd since 4c7c81bd, and the same script now finds no such broadcast.

@@ -163,4 +163,4 @@ One more was read later. The audit now lets a row whose two ages differ have the
 Both ages were true, but the table showed the earlier state until the next census. The promise is a true age for each, so the check was wrong, and a battery from any later state still fails.
 
 `RosterCheck`'s own roster now lets no enrolment rename an id, as the product does (seed 1100001011). Its invariant is unchanged, but it shares that rule, so `RosterStory.AnEnrolmentTakesNoNameFromUnderACommand` is the guard.
-`test_suspend.py` now waits while its witness knows no age, where it raised a `TypeError`. That change has had no second reader.
+`test_suspend.py` now waits while its witness knows no age, where it raised a `TypeError`. A second reader found it as strict: the wait still ends only at a known age of over 20 s, and no assertion changed. The scene had only ever made sure that the sleeper knew the age.
