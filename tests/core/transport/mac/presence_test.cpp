@@ -289,7 +289,7 @@ TEST(ReservedSlots, InTheLargestMembershipAllTakeTurnsAndLeaveSlotsToTheRelays) 
             reserved_slots_in(membership, static_cast<NodeId>(id), [](NodeId) { return true; });
         EXPECT_LE(std::popcount(reserved.all), cycle_slots - 6);
         int turns = 0;
-        for (Slot slot = 0; slot < Slot{4} * cycle_slots; ++slot) {
+        for (Slot slot = 0; slot < Slot{8} * cycle_slots; ++slot) {
             if (has_slot(reserved.own, slot) && !reserved.is_lent(slot)) {
                 EXPECT_TRUE(used.insert(slot).second) << id;
                 ++turns;
