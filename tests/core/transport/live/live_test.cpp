@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "core/transport/live/hearing.h"
 #include "core/transport/sync/fake_node.h"
 #include "core/transport/tuning.h"
 
@@ -54,6 +55,17 @@ TEST(Live, AStuckNodeAsksForALackThatItsBacklogHides) {
     };
     EXPECT_TRUE(asks(true));
     EXPECT_FALSE(asks(false));
+}
+
+TEST(Live, TheHundredWhoHearAHillPayForItsFrameOnce) {
+    FakeNode node{NodeId{1}};
+    node.known.commit_point = node.known.holding = {1, 1};
+    Neighbours neighbours{NodeId{1}, false};
+    Live live{node.context(Instant{}), neighbours, Seed{1}};
+    const Hello hill{.links = {strong_link(NodeId{3}, {})}, .hearing = Hearing::swamped};
+    const float before = live.balance();
+    live.note_frame({.index = hear_hello_from(neighbours, NodeId{2}, hill)});
+    EXPECT_NEAR(100 * (before - live.balance()), 1, 0.1);
 }
 
 struct NoRider final : Piggyback {
