@@ -64,7 +64,8 @@ SEEDED_STORY(RecoveryStory, EveryRelayLosesItsLastSecondsInAPowerCutAndNothingIs
 
 TEST(RecoveryStory, TheRelaysLoseTheSecondsThatBothConsolesHadLeaptOverAndNothingIsLost) {
     std::size_t gaps_in_every_log = 0;
-    for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    // Few seeds bring that about, so it goes on until one has.
+    for (std::uint64_t seed = 1; seed <= (gaps_in_every_log > 0 ? 8 : 64); ++seed) {
         Scenario scenario = field(grid_of(16), 2);
         scenario.seed = seed;
         add_load(scenario, nodes(1, 2), 8, 0s, 11s);

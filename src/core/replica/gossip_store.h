@@ -15,6 +15,7 @@ enum class Topic : std::uint8_t {
     testimony,
     promise,
     request,
+    absence,
     volunteer,
     receipt,
     pulse,

@@ -43,6 +43,7 @@ void ConsoleRole::step(Timers& timers, Stamp mesh_time, std::vector<Message>& re
     if (source_) {
         has_called_voters_ = false;
         applicant_.defend(timers);
+        deny_absence(mesh_time);
         announce_step();
         source_->stamper.step(timers, mesh_time, released);
         source_->planner.step(timers, signed_off_);
@@ -61,6 +62,16 @@ void ConsoleRole::step(Timers& timers, Stamp mesh_time, std::vector<Message>& re
     }
 }
 
+void ConsoleRole::deny_absence(Stamp mesh_time) {
+    ViewChangeState& view_change = common_.view_change;
+    for (const auto& [source_index, absence] : view_change.absences()) {
+        if (!absence.is_denied && common_.view().sources[source_index].member == common_.self) {
+            view_change.post(common_.self.node,
+                             Absence{.since = std::max(mesh_time, absence.since), .is_denied = true});
+        }
+    }
+}
+
 // Whether it may be switched off depends on which other voters run, and an idle mesh is slow to tell.
 bool ConsoleRole::must_call_voters() const {
     const View& view = common_.view();
@@ -76,9 +87,9 @@ void ConsoleRole::call_voters(Timers& timers) {
     if (!call_ends_) {
         const View& view = common_.view();
         call_ends_ = timers.now() + call_time + 2 * common_.stretch();
-        view_change.post(
-            Call{view_change.call().number + 1,
-                 (bit(view.voters.size()) - 1) & ~bit(view.voter_index_of(common_.self.node).value())});
+        view_change.post(Call{view_change.call().number + 1,
+                              static_cast<VoterSet>((bit(view.voters.size()) - 1) &
+                                                    ~bit(view.voter_index_of(common_.self.node).value()))});
     }
     if (silent_voter_indexes(view_change) == 0 || timers.reached(*call_ends_)) {
         has_called_voters_ = true;

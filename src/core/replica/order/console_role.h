@@ -58,6 +58,7 @@ private:
     [[nodiscard]] bool owes_announcement() const;
     [[nodiscard]] ClockAnnouncement take_announcement();
     void announce_step();
+    void deny_absence(Stamp mesh_time);
     [[nodiscard]] bool must_call_voters() const;
     void call_voters(Timers& timers);
 

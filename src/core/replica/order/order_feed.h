@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "core/replica/gossip_store.h"
 #include "core/replica/order/message.h"
 #include "core/replica/order/watermarks.h"
 
@@ -63,6 +64,14 @@ public:
     // How long the transport may now hold watermarks back on purpose, to save airtime. No source is late
     // sooner.
     virtual void set_watermarks_delay(Duration delay) = 0;
+    // That source has answered no challenge from `since` on, nor has any node nearer to it than this one,
+    // which is `distance` frames from it, or 0 if beside it.
+    virtual void report_absence(SourceIndex /*source_index*/, Stamp /*since*/, unsigned /*distance*/) {}
+    // The one voter that needs this notice, if all goes well. It may go there first, and to all a second
+    // later.
+    [[nodiscard]] virtual std::optional<VoterIndex> addressee(const Notice& /*notice*/) const {
+        return std::nullopt;
+    }
     // Draws the consequences of what was heard. A source raises its clock to `mesh_time` at least.
     virtual void settle(Instant now, Stamp mesh_time) = 0;
 

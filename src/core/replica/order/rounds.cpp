@@ -121,7 +121,8 @@ SourceSet Rounds::source_indexes_to_drop() const {
     for (std::size_t source_index = 0; source_index < consoles_max; ++source_index) {
         accused |= charges[source_index] >= charges_min ? bit(source_index) : 0;
     }
-    return lag_.laggards() | (accused & lag_.suspects()) | contested_source_indexes(common_.view_change);
+    return absences_.sure() | lag_.laggards() | (accused & lag_.suspects()) |
+           contested_source_indexes(common_.view_change);
 }
 
 std::optional<Decision> Rounds::choose_decision(Ballot ballot, bool rests_on_disks) const {
@@ -161,8 +162,8 @@ std::optional<Decision> Rounds::choose_decision(Ballot ballot, bool rests_on_dis
     Decision decision =
         rests_on_disks && !common_.view().sources.empty()
             ? timeline.end_at_proofs(change_after_testimony(common_.view_change))
-            : timeline.end_at(cut.through,
-                              next_change(common_.view_change, source_indexes_to_drop(), lag_.suspects()));
+            : timeline.end_past_dropped(
+                  cut.through, next_change(common_.view_change, source_indexes_to_drop(), lag_.suspects()));
     // A wiped node is in view 0 too, and what it founds must not outrank the mesh that it has not heard.
     decision.goes_on = common_.view_change.go_on() && common_.view().number > 0;
     return decision;
@@ -185,7 +186,9 @@ void Rounds::lead(Timers& timers, Ballot ballot) {
                                                 !stragglers_.lasted(timers, true, 2 * lag_.crossing())))) {
         return;
     }
-    const bool in_doubt = (lag_.unusually_silent(timers.now()) & ~source_indexes_to_drop()) != 0;
+    const bool in_doubt =
+        ((absences_.likely() != 0 ? absences_.doubtful() : lag_.unusually_silent(timers.now())) &
+         ~source_indexes_to_drop()) != 0;
     if (in_doubt && !doubt_.lasted(timers, true, doubt_time)) {
         return;
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/replica/order/absences.h"
 #include "core/replica/order/evidence.h"
 #include "core/replica/order/lag_watch.h"
 
@@ -9,8 +10,14 @@ namespace emberline::ordering {
 // propose when it leads.
 class Rounds {
 public:
-    Rounds(const Common& common, const LagWatch& lag, VoterIndex voter_index, Memory memory)
-        : common_(common), lag_(lag), voter_index_(voter_index), memory_(memory), evidence_(common) {}
+    Rounds(const Common& common, const LagWatch& lag, const Absences& absences, VoterIndex voter_index,
+           Memory memory)
+        : common_(common),
+          lag_(lag),
+          absences_(absences),
+          voter_index_(voter_index),
+          memory_(memory),
+          evidence_(common) {}
 
     // At least `promised`.
     [[nodiscard]] Ballot choose_ballot(Timers& timers, Ballot promised);
@@ -33,6 +40,7 @@ private:
 
     const Common& common_;
     const LagWatch& lag_;
+    const Absences& absences_;
     VoterIndex voter_index_;
     Memory memory_;
     Evidence evidence_;

@@ -95,6 +95,9 @@ public:
         return plan_ && watermarks_.commit_point.through >= plan_->stamp;
     }
     [[nodiscard]] Decision planned_end() const;
+    // The dropped sources end at `least`, which it must hold. The others go on as far as it can prove them
+    // all, so that the commands which have waited need no vote in the next view.
+    [[nodiscard]] Decision end_past_dropped(Stamp least, Change change) const;
     // False if it cannot be applied, or not until the present view is reached.
     bool decide(const Decision& decision);
 
@@ -124,7 +127,7 @@ private:
     void start_view(SourceSet source_indexes_new);
     void reach_view();
     void move_back_to(Stamp cut);
-    void void_past(const std::vector<Stamp>& ends);
+    void void_past_ends(const View& next);
     [[nodiscard]] bool is_of_other_history(const Checkpoint& checkpoint) const;
     [[nodiscard]] bool is_ahead(const Checkpoint& checkpoint) const;
     void order_up_to(Tally stable);

@@ -83,6 +83,24 @@ Decision Timeline::end_at(Stamp cut, Change change) const {
     return decision;
 }
 
+Decision Timeline::end_past_dropped(Stamp least, Change change) const {
+    const SourceSet kept = view().source_indexes_in_use() & ~change.dropped;
+    Stamp cut = kept == 0 || plan_ ? least : newest_work_;
+    for (std::size_t source_index = 0; source_index < view().sources.size(); ++source_index) {
+        cut = (kept & bit(source_index)) != 0 ? std::min(cut, proven(source_index)) : cut;
+    }
+    if (change.dropped == 0 || cut <= least) {
+        return end_at(least, std::move(change));
+    }
+    Decision decision{.parent = view().name, .length = cut - membership_.start, .change = std::move(change)};
+    for (std::size_t source_index = 0; source_index < view().sources.size(); ++source_index) {
+        const Stamp end = (kept & bit(source_index)) != 0 ? cut : least;
+        decision.ends.push_back(end - membership_.start);
+        decision.counts.push_back(count_through(source_index, end) - view().sources[source_index].count);
+    }
+    return decision;
+}
+
 Decision Timeline::planned_end() const {
     const FirstPlan& plan = plan_.value();
     return end_at(plan.stamp, plan.change);
@@ -146,12 +164,14 @@ void Timeline::move_back_to(Stamp cut) {
 }
 
 // Any tally heard so far may count a void message, which could then stand in for one that is missing.
-void Timeline::void_past(const std::vector<Stamp>& ends) {
-    if (ends.empty()) {
+void Timeline::void_past_ends(const View& next) {
+    if (next.ends.empty()) {
         return;
     }
-    for (std::size_t source_index = 0; source_index < ends.size(); ++source_index) {
-        pool_.discard_after(source_index, ends[source_index]);
+    for (std::size_t source_index = 0; source_index < next.ends.size(); ++source_index) {
+        if ((next.source_indexes_changed & bit(source_index)) != 0) {
+            pool_.discard_after(source_index, next.ends[source_index]);
+        }
     }
     watermarks_.holding = watermarks_.commit_point;
     tallies_.clear();
@@ -175,7 +195,7 @@ bool Timeline::decide(const Decision& decision) {
         }
     }
     move_back_to(cut.through);
-    void_past(next->ends);
+    void_past_ends(*next);
     decision_ = decision;
     next_ = std::move(next);
     start_view(view().source_indexes_changed);
@@ -269,12 +289,12 @@ std::vector<SkippedMessage> Timeline::adopt(const Checkpoint& checkpoint) {
     if (knows(view()) || knows(committed_state_.view)) {
         if (const auto next = checkpoint.decision ? next_view(theirs, *checkpoint.decision) : std::nullopt;
             next && knows(view())) {
-            void_past(next->ends);
+            void_past_ends(*next);
         }
         order_up_to(commit_point);
     } else if (theirs.number == view().number + 1) {
         forked_ = theirs.start.messages < watermarks_.commit_point.messages;
-        void_past(theirs.ends);
+        void_past_ends(theirs);
         order_up_to(theirs.start);
     }
     if (forked_ || !is_ahead(checkpoint)) {

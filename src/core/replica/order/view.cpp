@@ -64,9 +64,16 @@ bool change_voters(View& view, const Change& change) {
 }
 
 bool has_fitting_ends(const View& view, const Decision& decision) {
-    return decision.ends.empty() || (decision.ends.size() == view.sources.size() &&
-                                     std::ranges::max(decision.ends) == decision.length &&
-                                     decision.change.dropped == view.source_indexes_in_use());
+    if (decision.ends.size() != view.sources.size() || decision.ends.empty()) {
+        return decision.ends.empty();
+    }
+    const SourceSet kept = view.source_indexes_in_use() & ~decision.change.dropped;
+    for (std::size_t source_index = 0; source_index < decision.ends.size(); ++source_index) {
+        if ((kept & bit(source_index)) != 0 && decision.ends[source_index] != decision.length) {
+            return false;
+        }
+    }
+    return std::ranges::max(decision.ends) == decision.length;
 }
 
 }  // namespace

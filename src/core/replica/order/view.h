@@ -111,8 +111,8 @@ struct Decision {
     Stamp length = 0;                   // from its start to its cut
     std::vector<std::uint64_t> counts;  // by source index: the messages in between
     Change change;
-    // By source index, and only where testimony was kept: each source ends at a stamp of its own, and the
-    // last of these is the cut. So a message may be void although it lies before the cut.
+    // By source index, unless all end at the cut, which is the last of these. Only a dropped source may end
+    // sooner. So a message may be void although it lies before the cut.
     std::vector<Stamp> ends;
     bool goes_on = false;  // it was proposed under an order to go on
 };

@@ -11,6 +11,7 @@ namespace emberline::ordering {
 namespace {
 
 constexpr unsigned hops_order = 3;
+constexpr std::uint64_t witness_distance_max = 63;
 // Time for a roll call to end, and for a plan or a round after it.
 constexpr Stamp offer_life = std::chrono::seconds{30} / stamp_tick;
 constexpr Stamp offer_time_step = 256;
@@ -173,6 +174,29 @@ void ViewChangeState::post(NodeId console, const Testimony& testimony) {
     say(Topic::testimony, console, testimony.last.count - source.count, std::move(out).take());
 }
 
+// A denial outranks every report up to its own time.
+void ViewChangeState::post(NodeId console, const Absence& absence) {
+    const auto age = static_cast<std::uint64_t>(std::max<Stamp>(absence.since - view_.start.through, 0));
+    BitWriter out;
+    out.number(absence.distance);
+    say(Topic::absence, console, 2 * age + (absence.is_denied ? 1 : 0), std::move(out).take());
+}
+
+// Voters that freeze for a report do so together, and need not hear of each other. After restarts, and once
+// a round has failed, every node must see who answers.
+std::optional<VoterIndex> ViewChangeState::addressee(const Notice& notice) const {
+    const bool is_reported = !std::ranges::all_of(facts_.absences | std::views::values, &Absence::is_denied);
+    const auto is_plain = [&](const auto& answer) {
+        return answer.second.memory == Memory::named && answer.second.ballot.round == notice.version;
+    };
+    if ((notice.key.topic != Topic::acceptance && (notice.key.topic != Topic::promise || !is_reported)) ||
+        facts_.go_on || !std::ranges::all_of(facts_.promises, is_plain) ||
+        !std::ranges::all_of(facts_.acceptances, is_plain)) {
+        return std::nullopt;
+    }
+    return leader_voter_index(view_, notice.version);
+}
+
 void ViewChangeState::post(const Call& call) {
     say(Topic::volunteer, no_node, call.number, encode(call.voter_indexes));
 }
@@ -229,6 +253,8 @@ void ViewChangeState::hear(const Notice& notice) {
         hear_life_sign(notice);
     } else if (key.topic == Topic::testimony) {
         hear_testimony(notice);
+    } else if (key.topic == Topic::absence) {
+        hear_absence(notice);
     } else if (key.topic != Topic::volunteer) {
         hear_vote(notice);
     } else if (key.author == no_node) {
@@ -398,6 +424,16 @@ void ViewChangeState::hear_testimony(const Notice& notice) {
     if (source_index && keep(notice, body)) {
         facts_.testimonies[*source_index] = {
             {view_.start.through + length, view_.sources[*source_index].count + notice.version}, is_running};
+    }
+}
+
+void ViewChangeState::hear_absence(const Notice& notice) {
+    const std::optional<SourceIndex> source_index = view_.source_index_of(notice.key.author);
+    BitReader body{notice.body};
+    const auto distance = static_cast<unsigned>(body.number_up_to(witness_distance_max));
+    if (notice.key.author != no_node && source_index && keep(notice, body)) {
+        facts_.absences[*source_index] = {view_.start.through + static_cast<Stamp>(notice.version / 2),
+                                          distance, notice.version % 2 == 1};
     }
 }
 

@@ -26,6 +26,13 @@ struct Testimony {
     bool is_running = false;  // the source itself says so, and wants a source index in the next view too
 };
 
+// "This source has answered no challenge since then." Its console denies that, if it can.
+struct Absence {
+    Stamp since = 0;
+    unsigned distance = 0;  // of the witness from the console, in frames; 0 for a neighbour
+    bool is_denied = false;
+};
+
 // "These voters seem lost." Each answers if it is not, and other nodes volunteer.
 struct Call {
     std::uint64_t number = 0;
@@ -85,6 +92,7 @@ public:
     void post(NodeId voter, const Acceptance& acceptance);
     void post(NodeId console, const Request& request);
     void post(NodeId console, const Testimony& testimony);
+    void post(NodeId console, const Absence& absence);
     void post(const Call& call);
     // "Some node has ordered so many messages, in this view." Nodes of earlier views carry this too.
     void post_progress(std::uint64_t messages) { say(Topic::testimony, no_node, messages, {}); }
@@ -107,6 +115,9 @@ public:
     [[nodiscard]] const std::map<VoterIndex, Acceptance>& acceptances() const { return facts_.acceptances; }
     [[nodiscard]] const std::map<NodeId, Request>& requests() const { return facts_.requests; }
     [[nodiscard]] const std::map<SourceIndex, Testimony>& testimonies() const { return facts_.testimonies; }
+    [[nodiscard]] const std::map<SourceIndex, Absence>& absences() const { return facts_.absences; }
+    // As OrderFeed's.
+    [[nodiscard]] std::optional<VoterIndex> addressee(const Notice& notice) const;
     // It grows with each promise, acceptance and sign of life from that voter.
     [[nodiscard]] std::uint64_t times_heard(VoterIndex voter_index) const {
         return facts_.times_heard.at(voter_index);
@@ -162,6 +173,7 @@ private:
         std::map<VoterIndex, Acceptance> acceptances;
         std::map<NodeId, Request> requests;
         std::map<SourceIndex, Testimony> testimonies;
+        std::map<SourceIndex, Absence> absences;
         std::optional<GoOn> newest_go_on;
         std::optional<GoOn> go_on;                       // the same, unless it is void
         std::map<VoterIndex, std::uint64_t> objections;  // to which serial
@@ -182,6 +194,7 @@ private:
     void hear_progress(const Notice& notice);
     void hear_request(const Notice& notice);
     void hear_testimony(const Notice& notice);
+    void hear_absence(const Notice& notice);
     void hear_call(const Notice& notice);
     void hear_offer(const Notice& notice);
     void learn_decision();

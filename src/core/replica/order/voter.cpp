@@ -32,7 +32,8 @@ Voter::Voter(const Common& common, LagWatch& lag, const Silence& silence, VoterI
       voter_index_(voter_index),
       memory_(memory),
       vote_(std::move(vote)),
-      rounds_(common, lag, voter_index, memory),
+      absences_(common),
+      rounds_(common, lag, absences_, voter_index, memory),
       roll_call_(common),
       frozen_(memory != Memory::named) {}
 
@@ -45,7 +46,8 @@ void Voter::step(Timers& timers, Stamp mesh_time) {
     if (!common_.timeline.has_reached_view() || is_replaced(timers)) {
         return;
     }
-    const SourceSet overdue = lag_.update(timers, common_.timeline, common_.pulse_asked);
+    absences_.update(timers, mesh_time);
+    const SourceSet overdue = lag_.update(timers, common_.timeline, common_.pulse_asked) | absences_.likely();
     if (!(common_.may_vouch() || makes_up_quorum()) || unsaid_ || common_.view_change.decision() ||
         common_.view_change.chosen()) {
         return;
@@ -169,8 +171,8 @@ void Voter::answer_call() {
     if (is_called && !common_.has_twin) {
         view_change.post(common_.self.node, Offer{view_change.call().number, common_.self.boot});
     } else if (!is_called && common_.has_twin) {
-        view_change.post(
-            Call{view_change.call().number + 1, silent | bit(voter_index_)});  // so that it is replaced
+        view_change.post(Call{view_change.call().number + 1,
+                              static_cast<VoterSet>(silent | bit(voter_index_))});  // so that it is replaced
     }
 }
 

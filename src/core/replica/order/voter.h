@@ -50,6 +50,7 @@ private:
     VoterIndex voter_index_;
     Memory memory_;
     Vote vote_;
+    Absences absences_;
     Rounds rounds_;
     RollCall roll_call_;
     bool frozen_;

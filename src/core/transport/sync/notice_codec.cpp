@@ -4,7 +4,7 @@ namespace emberline {
 
 namespace {
 
-constexpr unsigned topic_bits = 4;
+constexpr unsigned topic_bits = 5;
 constexpr unsigned width_order = 2;
 
 // A detail or version may be a small counter or a whole hash, so its width goes first.

@@ -24,6 +24,7 @@ public:
     [[nodiscard]] std::optional<Instant> due() const {
         return shares_ > 0 ? std::optional{due_} : std::nullopt;
     }
+    [[nodiscard]] bool is_eager() const { return eager_; }
     [[nodiscard]] bool is_due(Instant now) const { return shares_ > 0 && due_ <= now; }
 
 private:

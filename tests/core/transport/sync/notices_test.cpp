@@ -76,10 +76,10 @@ TEST(Notices, LongOnesThatArriveInTurnDoNotPushEachOtherOutOfAFullStore) {
     std::deque<NoticeGossip> senders;
     for (std::uint16_t voter = 1; voter <= voters; ++voter) {
         nodes.emplace_back(NodeId{voter}).notices.post(notice(Topic::promise, voter, 600));
-        senders.emplace_back(nodes.back(), Seed{voter}, Caps{}).follow_gossip_store({});
+        senders.emplace_back(nodes.back(), nodes.back(), Seed{voter}, Caps{}).follow_gossip_store({});
     }
     FakeNode listener(NodeId{voters + 1});
-    NoticeGossip gossip(listener, Seed{1}, Caps{.stray_notices = 1});
+    NoticeGossip gossip(listener, listener, Seed{1}, Caps{.stray_notices = 1});
     Instant now;
     for (int turn = 0; turn < 60; ++turn) {
         for (NoticeGossip& sender : senders) {

@@ -1,0 +1,71 @@
+#pragma once
+
+#include "core/transport/collect/routes.h"
+#include "core/transport/live/inquiry.h"
+#include "core/transport/send/frame_writer.h"
+#include "core/transport/send/sender.h"
+
+namespace emberline {
+
+// Notices that the way to a console ends here while the order waits for its clock: beside a console that has
+// died, or at the rim of a cut. It then opens an inquiry, and reports the console if nobody answers.
+class Witness final : public Sender {
+public:
+    Witness(OrderFeed& order, FrameWriter& frames, const Live& live, const Routes& routes, Seed seed);
+
+    // Once in each of this node's own slots. Unless it `may_judge`, it only answers.
+    void tend(Instant now, Slot slot, bool may_judge);
+    // The hub's call for that source's clock has passed here.
+    void hear_call(SourceIndex source_index, Slot slot);
+    // False if the repair frame holds another kind of packet, which is then left unread.
+    [[nodiscard]] bool hear(Instant now, const Incoming& frame);
+
+    [[nodiscard]] std::optional<Slot> borrows_at(Instant now, Slot first) const override;
+    [[nodiscard]] std::optional<Bid> offer(const Turn& turn) override;
+    void on_send_skipped(Instant now) override;
+
+private:
+    struct Watch {
+        std::optional<Slot> awaited_since;  // a message here is past its clock
+        std::optional<Slot> called_at;
+        Inquiry inquiry;
+        int answers_owed = 0;
+        Slot challenged_at = 0;
+        bool vouches = false;  // for the console itself, and not only for the way to it
+
+        [[nodiscard]] bool owes_answer(Slot slot) const {
+            return answers_owed > 0 && slot <= challenged_at + cycle_slots;
+        }
+    };
+
+    void follow_view();
+    [[nodiscard]] NodeId console_at(SourceIndex source_index) const {
+        return order_.membership().source_indexes[source_index];
+    }
+    // In frames, and 0 at the console or beside it.
+    [[nodiscard]] unsigned distance_to(SourceIndex source_index) const;
+    [[nodiscard]] bool is_at_post(SourceIndex source_index) const;
+    // On top of the usual patience.
+    [[nodiscard]] Slot caution(Slot slot, SourceIndex source_index) const;
+    void gather_signs(Instant now, Slot slot, SourceIndex source_index);
+    [[nodiscard]] bool is_silence_telling(Instant now, SourceIndex source_index) const;
+    void suspect(Instant now, Slot slot, SourceIndex source_index, Slot patience);
+    void pursue(Instant now, Slot slot, SourceIndex source_index);
+    void hear_challenge(Instant now, const Origin& origin, SourceIndex source_index, unsigned theirs);
+    [[nodiscard]] Send write(const Turn& turn, SourceIndex source_index);
+
+    OrderFeed& order_;
+    FrameWriter& frames_;
+    const Neighbours& neighbours_;
+    const Live& live_;
+    const Routes& routes_;
+    Random random_;
+    bool may_judge_ = false;
+    Slot busy_until_ = 0;  // it looks at every slot until then
+    Slot cautious_until_ = 0;
+    std::optional<ViewNumber> view_;
+    std::vector<Watch> watches_;  // by source index
+    std::optional<std::pair<SourceIndex, Watch>> before_send_;
+};
+
+}  // namespace emberline
