@@ -24,7 +24,8 @@ struct Common {
     Stamp clock_step = 1;
     bool has_twin = false;  // another unit runs under this id
     bool is_salvage_full = false;
-    Stamp pulse_asked = 0;  // some node waits for the commit point to reach this
+    Stamp pulse_asked = 0;                  // some node waits for the commit point to reach this
+    Instant refill_until = Instant::min();  // of the nodes around, after a cut
 
     [[nodiscard]] const View& view() const { return timeline.view(); }
     [[nodiscard]] Duration stretch() const { return width.stretch(); }

@@ -237,7 +237,9 @@ std::optional<Bid> Witness::offer(const Turn& turn) {
             watch.owes_answer(turn.slot) || (!bid && watch.inquiry.wants_to_challenge(turn.slot));
         const double chance = console_at(index) == neighbours_.self() ? console_chance : borrowing_chance;
         if (speaks && (turn.is_own() || (!is_at_post(index) && random_.chance(chance)))) {
-            bid = {priority::pressing - 1, [this, &turn, index] { return write(turn, index); }};
+            bid = {
+                !turn.is_own() && watch.owes_answer(turn.slot) ? priority::vouched : priority::pressing - 1,
+                [this, &turn, index] { return write(turn, index); }};
         }
     }
     return bid;

@@ -57,7 +57,7 @@ Duration ProxyFetcher::time_stuck(Instant now, NodeId neighbour, LogIndex at) {
     return now - stuck.since;
 }
 
-void ProxyFetcher::hear_wants(Instant now, NodeId neighbour, const Wants& wants) {
+void ProxyFetcher::hear_wants(Instant now, NodeId neighbour, const Wants& wants, bool hears_few) {
     const std::optional<IndexRange> lacking = wants.blocks.empty() ? std::nullopt : lacking_of(wants.range);
     const LogIndex first = wants.range.first;
     if (errand_ && errand_->client == neighbour && (!lacking || first > errand_->range.last)) {
@@ -72,7 +72,8 @@ void ProxyFetcher::hear_wants(Instant now, NodeId neighbour, const Wants& wants)
     }
     // A node that hears poorly claims little, however short its gap.
     const bool is_brief = wants.claim == Claim::brief || first + refill_window > tip().index;
-    const bool is_stuck = time_stuck(now, neighbour, first) >= (is_brief ? brief_patience : long_patience);
+    const bool is_stuck = time_stuck(now, neighbour, first) >= (is_brief ? brief_patience : long_patience) ||
+                          (is_brief && hears_few);
     const bool goes_on = carries(lacking->first - 1);
     // A node that has nothing of its own to fetch needs no rest.
     if ((is_stuck || goes_on) && !errand_ && (now >= rests_until_ || !log_.first_gap())) {

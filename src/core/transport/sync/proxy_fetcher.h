@@ -17,7 +17,8 @@ class ProxyFetcher final : public LogFeed {
 public:
     ProxyFetcher(LogFeed& log, const Caps& caps) : log_(log), stuck_max_(caps.refill_clients) {}
 
-    void hear_wants(Instant now, NodeId neighbour, const Wants& wants);
+    // A neighbour that `hears_few` is unlikely to have another server.
+    void hear_wants(Instant now, NodeId neighbour, const Wants& wants, bool hears_few = false);
     // A neighbour has fallen behind, and is hardly heard over this node's own refill. Now and then, that
     // pauses.
     void give_way(Instant now);

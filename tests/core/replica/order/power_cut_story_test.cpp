@@ -189,6 +189,26 @@ TEST_F(OrderPowerCuts, AndAsLongIfItWasAddedLater) {
     expect_no_loss();
 }
 
+// So the wait cannot end early, even once every known console has spoken.
+TEST_F(OrderPowerCuts, AConsoleThatNoVoterKnowsOfStillGetsTenSeconds) {
+    mesh.order(truck).sign_off();
+    mesh.run_for(5s);
+    mesh.crash(post);
+    lose_a_command_of(truck);
+    for (std::size_t node = 0; node < end; ++node) {
+        mesh[node].config.credentials.consoles.erase(Mesh::id(truck));
+    }
+    mesh.boot(post);
+    switch_on(first_voter, end);
+    const Serial command = mesh.submit(post);
+    mesh.run_for(7s);
+    EXPECT_FALSE(mesh.witness().is_logged(command));
+    mesh.boot(truck);
+    mesh.run_for(60s);
+    EXPECT_TRUE(mesh.witness().is_logged(command));
+    EXPECT_TRUE(mesh.witness().has_logged_all_accepted());
+}
+
 // They are blank in the view that they then learn of, so it takes an order to go on.
 TEST_F(OrderPowerCuts, FoundersWhoseCardsLoseTheFoundingWaitAsLong) {
     lose_a_command_of(truck);

@@ -4,7 +4,6 @@
 #include "core/transport/sync/coded_blob.h"
 #include "core/transport/sync/repair_mesh.h"
 #include "core/transport/sync/wants.h"
-#include "support/open_bug.h"
 
 namespace emberline::testing {
 namespace {
@@ -448,7 +447,7 @@ TEST(CatchUp, RowsFromConsolesThatWereCutOffTooDoNotHideTheCut) {
 }
 
 // If its neighbours leap and it does not, it gathers rows in vain for 13 s.
-TEST(CatchUp, OpenBugNorDoesTheOldStepThatDropsThoseConsoles) {
+TEST(CatchUp, NorDoesTheOldStepThatDropsThoseConsoles) {
     LaggingNode fed;
     fed.node.waiting = 30;
     EXPECT_FALSE(fed.asks_within(8s, 0, 30));
@@ -456,7 +455,17 @@ TEST(CatchUp, OpenBugNorDoesTheOldStepThatDropsThoseConsoles) {
     fed.node.waiting = 0;
     EXPECT_FALSE(fed.asks_within(300ms, 7, 30));
     fed.node.waiting = 150;
-    expect_open_bug([&] { EXPECT_TRUE(fed.asks_within(1s, 157, 30)); });
+    EXPECT_TRUE(fed.asks_within(1s, 157, 30));
+}
+
+TEST(CatchUp, RowsOfLaterCommandsDoNotKeepALaggardWaiting) {
+    LaggingNode fed;
+    fed.node.waiting = 10;
+    for (const Instant end = fed.now + 5s; fed.now < end; fed.now += 50ms) {
+        fed.repair.hear_summary(fed.now, NodeId{2}, {.committed_messages = 10});
+        fed.repair.on_live_progress(fed.now, 1, 1s);
+    }
+    EXPECT_TRUE(is_due(fed.now, fed.repair.stray_due()));
 }
 
 TEST(CatchUp, AServerComparesLogsBeforeItServes) {
