@@ -207,6 +207,45 @@ paths:
               schema: {type: object, required: [reported], properties: {reported: {type: boolean}}}
         default: {$ref: "#/components/responses/Error"}
 
+  /v1/events:
+    post:
+      operationId: raiseEvent
+      summary: Tell the consoles of something, outside the order
+      parameters:
+        - {name: wait, in: query, schema: {type: boolean}, description: Wait until a console has saved it.}
+        - $ref: "#/components/parameters/timeout_s"
+      requestBody:
+        required: true
+        content:
+          text/plain: {schema: {type: string, description: 1 to 32 bytes of UTF-8}}
+      responses:
+        "200":
+          description: This unit has saved it, and repeats it until a console has it
+          content:
+            application/json:
+              schema: {type: object, required: [id, received], properties: {id: {type: string}, received: {type: boolean}}}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: readEvents
+      summary: Up to 256 of the events that this console keeps, in the order in which it heard them
+      parameters:
+        - {name: after, in: query, schema: {type: string}, description: "An event's id. If this console lacks it, the list begins with the oldest."}
+      responses:
+        "200":
+          description: An event on each line
+          content:
+            application/x-ndjson:
+              schema:
+                type: object
+                required: [id, node, name, text, age_min_s]
+                properties:
+                  id: {type: string, description: The same at every console.}
+                  node: {type: integer}
+                  name: {type: string, nullable: true}
+                  text: {type: string}
+                  age_min_s: {type: integer, description: "It is at least this old. Time on the air, and before a restart, is not counted."}
+        default: {$ref: "#/components/responses/Error"}
+
   /v1/status:
     get:
       operationId: getStatus

@@ -10,6 +10,7 @@
 #include "core/service/census/link_map.h"
 #include "core/service/census/unit_status.h"
 #include "core/service/console/command.h"
+#include "core/service/event/event.h"
 #include "core/service/read/delivery.h"
 #include "core/service/roster/roster_log.h"
 #include "core/status.h"
@@ -76,6 +77,8 @@ public:
                                               std::string reason = {});
     // What its application says of this unit, until it says more or the node restarts. Throws InputError.
     void report_state(UnitState state);
+    // Tells the consoles, outside the order. Nothing if too many wait here. Throws InputError.
+    std::optional<RaisedEvent> raise_event(Instant now, const std::string& text);
     // Somebody looks at this console's table of units. One who is `eager` waits for the census, and wants a
     // newer one.
     void want_census(Instant now, bool eager);
@@ -130,6 +133,10 @@ public:
     // A command of this console's, unless it has left the history.
     [[nodiscard]] std::optional<CommandReport> command(Ticket ticket) const;
     [[nodiscard]] std::vector<CommandReport> commands(std::size_t count_max) const;  // newest first
+    // This node raised it, and no console is known to have it yet.
+    [[nodiscard]] bool is_event_waiting(EventId id) const;
+    // At a console, in the order in which they came. If `after` is among them, only the later ones.
+    [[nodiscard]] std::vector<UnitEvent> events(Instant now, std::optional<EventId> after = {}) const;
     [[nodiscard]] bool awaits_census() const;
     // At a console: those on its roster, in its log or in a census, rising.
     [[nodiscard]] std::vector<NodeId> units() const;

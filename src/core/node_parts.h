@@ -9,6 +9,7 @@
 #include "core/service/census/unit_watch.h"
 #include "core/service/console/console.h"
 #include "core/service/console/open_at_sign_off.h"
+#include "core/service/event/events.h"
 #include "core/service/read/judge.h"
 #include "core/service/read/shared_past.h"
 #include "core/service/receipt/receipts.h"
@@ -25,7 +26,9 @@ public:
 
     [[nodiscard]] const GossipStore& gossip_store() const override { return gossip_store_; }
     void hear_notice(Instant now, const Notice& notice) override;
-    void hear_receipt(const TargetReceipt& receipt) override { receipts_.hear(receipt); }
+    void hear_receipt(const TargetReceipt& receipt) override {
+        receipt.word == TargetReceipt::Word::event ? events_.hear(latest_, receipt) : receipts_.hear(receipt);
+    }
 
 private:
     friend class Node;
@@ -67,6 +70,7 @@ private:
     // These are in node_units.cpp.
     [[nodiscard]] Receipts::Host receipts_host();
     [[nodiscard]] std::optional<ReceiptDesk::Host> desk_host();
+    [[nodiscard]] Events::Host events_host();
     [[nodiscard]] UnitWatch::Host unit_watch_host();
     void hear_boot(NodeId target, const ReceiptSheet& sheet);
     [[nodiscard]] LastCommand fate_of(Entry entry, NodeId unit) const;
@@ -85,6 +89,7 @@ private:
     NodeRoster roster_;
     Receipts receipts_;
     UnitWatch unit_watch_;
+    Events events_;
     // Every event touches these, so they lie together: a simulator meets each node with a cold cache.
     std::unique_ptr<Console> console_;  // null at a relay
     Revocation revocation_;

@@ -130,6 +130,17 @@ def test_a_crew_closes_a_zone_from_a_phone_and_finds_the_jammed_gate_and_the_dea
     assert not [line for line in browser.get_log("browser") if line["source"] != "network"]
 
 
+def test_a_sensor_s_event_stands_in_the_banner_as_text_until_it_is_seen(site, browser):
+    for gate in 2, 3, 7:
+        site[gate].call("POST", "/v1/state", state="open")
+    open_board(browser, site[1])
+    site[7].call("POST", "/v1/events", b"<b>FIRE</b> 91C")
+    await_text(browser, "#headline", "<b>FIRE</b> 91C")
+    press(browser, "#events-seen")
+    await_text(browser, "#headline", "All 7 units are well")
+    assert "<b>FIRE</b> 91C" in text_of(browser, "#event-rows")
+
+
 def test_opening_many_and_a_mistyped_action_ask_first(site, browser):
     open_board(browser, site[1])
     press(browser, ".zone[value=west]")

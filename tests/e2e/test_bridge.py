@@ -202,3 +202,13 @@ def test_tls_and_a_password_work_and_a_refused_entry_does_not_count_as_published
 
     (tmp_path / "cursor.json").write_text('{"mesh": "0123456789abcdef", "index": 3}')
     assert "is for mesh 0123456789abcdef" in cli(*arguments(lone_console, broker), code=2).stderr
+
+
+def test_the_bridge_publishes_each_event_once(lone_console, broker):
+    broker.start()
+    client = broker.client()
+    start_bridge(lone_console, broker)
+    for count, text in enumerate((b"smoke", b"fire"), 1):
+        lone_console.call("POST", "/v1/events", text)
+        eventually(lambda: len(client.documents("emberline/1/events")) >= count)
+    assert [event["text"] for event in client.documents("emberline/1/events")] == ["smoke", "fire"]

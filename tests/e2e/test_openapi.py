@@ -131,6 +131,7 @@ def test_every_answer_fits_it_and_every_field_of_it_is_answered(named_mesh, oper
     eventually(lambda: call(console, "POST", "/v1/commands", b"take", subject="sector-3").refusal == (409, "held"))
     assert call(console, "POST", "/v1/orders", b"unsigned").status == 409
     assert call(gate, "GET", "/v1/nodes").status == 409
+    assert call(console, "POST", "/v1/events", b"smoke").status == 200
     cli("revoke", named_mesh.relays[-1].id, "--data", console.data, "--timeout", PATIENCE_S)
     assert call(console, "GET", "/v1/orders").json["orders"]
     for node, method, path, query in [
@@ -138,7 +139,7 @@ def test_every_answer_fits_it_and_every_field_of_it_is_answered(named_mesh, oper
             (console, "GET", "/v1/log", {"record": True, "stale": True}), (console, "GET", "/v1/roster", {}),
             (console, "GET", "/v1/nodes", {"wait": True, "stale": True}), (console, "GET", "/metrics", {}),
             (console, "GET", "/v1/nodes.geojson", {"stale": True}),
-            (console, "GET", "/v1/links", {}), (console, "POST", "/v1/links", {}),
+            (console, "GET", "/v1/events", {}), (console, "GET", "/v1/links", {}), (console, "POST", "/v1/links", {}),
             (console, "POST", "/v1/sign-off", {}), (console, "POST", "/v1/sign-on", {}),
             (gate, "POST", "/v1/renew-evidence", {}),
             (gate, "GET", "/v1/inbox", {}), (gate, "POST", "/v1/start-at-present", {})]:

@@ -48,7 +48,7 @@ nlohmann::ordered_json timeless(nlohmann::ordered_json entry) {
 
 }  // namespace
 
-BridgeSession::BridgeSession(BridgePlan plan, CursorFile& file, ToldAnswers& told,
+BridgeSession::BridgeSession(BridgePlan plan, CursorFile& file, ToldAnswers& told, std::string& last_event,
                              std::function<void(LogIndex)> on_ready)
     : plan_(std::move(plan)),
       file_(file),
@@ -59,7 +59,8 @@ BridgeSession::BridgeSession(BridgePlan plan, CursorFile& file, ToldAnswers& tol
              .will = "offline",
              .on_connected = [this](bool /*resumed*/) { on_connected(); },
              .on_message = [this](const MqttClient::Message& message) { on_cursor(message.payload); }}),
-      answers_(plan_, mqtt_, told) {
+      answers_(plan_, mqtt_, told),
+      events_(plan_, mqtt_, last_event) {
     if (plan_.takes_commands) {
         inbox_.emplace(
             loop_, plan_, file_,
@@ -282,6 +283,7 @@ void BridgeSession::save_cursor() {
     timer_.async_wait([this](boost::system::error_code error) {
         if (!error) {
             watch_node();
+            events_.poll(loop_);
             save_cursor();
             read_log();
         }

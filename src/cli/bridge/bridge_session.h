@@ -4,6 +4,7 @@
 
 #include "cli/bridge/answer_feed.h"
 #include "cli/bridge/command_inbox.h"
+#include "cli/bridge/event_feed.h"
 
 namespace emberline {
 
@@ -11,7 +12,7 @@ namespace emberline {
 // starts from the cursor; so no state needs mending.
 class BridgeSession {
 public:
-    BridgeSession(BridgePlan plan, CursorFile& file, ToldAnswers& told,
+    BridgeSession(BridgePlan plan, CursorFile& file, ToldAnswers& told, std::string& last_event,
                   std::function<void(LogIndex from)> on_ready);
     // Ends only by throwing: a CommandFailure that is `unreachable` if a later session may do better.
     void run();
@@ -47,6 +48,7 @@ private:
     bool is_asking_node_ = false;
     MqttClient mqtt_;
     AnswerFeed answers_;
+    EventFeed events_;
     std::optional<CommandInbox> inbox_;  // on its own connection, so that a long queue holds up nothing else
 };
 

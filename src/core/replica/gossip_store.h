@@ -25,9 +25,10 @@ enum class Topic : std::uint8_t {
     unit_order,
     key_page,
     go_on,
-    roster
+    roster,
+    event
 };
-inline constexpr Topic topic_max = Topic::roster;
+inline constexpr Topic topic_max = Topic::event;
 
 // Such a notice's detail is the number of its view.
 constexpr bool is_of_a_view(Topic topic) {

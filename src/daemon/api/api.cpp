@@ -44,6 +44,7 @@ Api::Api(NodeHost& host, LogbookKeeper& keeper, ApiTokens tokens, std::vector<st
       commands_(host, keeper.logbook()),
       log_(host, keeper.logbook(), [this](const std::string& text) { units_.set_text(text); }),
       units_(host),
+      events_(host),
       routes_(make_routes()) {}
 
 std::vector<Api::Route> Api::make_routes() {
@@ -73,6 +74,8 @@ std::vector<Api::Route> Api::make_routes() {
         {"POST", "/v1/links", [this](const Call& call) { answer_links(host_, call.request, call.exchange); }},
         {"GET", "/v1/roster", [this](const Call& call) { units_.list_roster(call.request, call.exchange); }},
         {"POST", "/v1/state", [this](const Call& call) { units_.report_state(call.request, call.exchange); }},
+        {"POST", "/v1/events", [this](const Call& call) { events_.raise(call.request, call.exchange); }},
+        {"GET", "/v1/events", [this](const Call& call) { events_.read(call.request, call.exchange); }},
         {"GET", "/v1/status", status_after(nullptr)},
         {"POST", "/v1/sign-off", status_after(&Node::sign_off)},
         {"POST", "/v1/sign-on", status_after(&Node::sign_on)},

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "daemon/api/command_routes.h"
+#include "daemon/api/event_routes.h"
 #include "daemon/api/guard.h"
 #include "daemon/api/log_routes.h"
 #include "daemon/api/unit_routes.h"
@@ -57,6 +58,7 @@ private:
     CommandRoutes commands_;
     LogRoutes log_;
     UnitRoutes units_;
+    EventRoutes events_;
     ProofWatch proof_watch_{host_};
     std::vector<Route> routes_;
     WallTime started_ = WallClock::now();

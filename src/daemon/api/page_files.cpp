@@ -8,6 +8,7 @@
 #include "embedded/console_css.h"
 #include "embedded/console_html.h"
 #include "embedded/console_js.h"
+#include "embedded/events_js.h"
 #include "embedded/form_js.h"
 #include "embedded/kinds_js.h"
 #include "embedded/leaflet_css.h"
@@ -35,6 +36,7 @@ std::span<const PageFile> console_page_files() {
                                       PageFile{"/console.js", script_type, embedded::console_js},
                                       PageFile{"/form.js", script_type, embedded::form_js},
                                       PageFile{"/kinds.js", script_type, embedded::kinds_js},
+                                      PageFile{"/events.js", script_type, embedded::events_js},
                                       PageFile{"/links.js", script_type, embedded::links_js},
                                       PageFile{"/log.js", script_type, embedded::log_js},
                                       PageFile{"/map.js", script_type, embedded::map_js},

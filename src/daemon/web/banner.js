@@ -1,5 +1,6 @@
 // The one line that is always in sight. It is green only if the page knows that all is well.
 
+import { eventHeadline } from "./events.js";
 import { knownLinks } from "./links.js";
 import { crewRows, isUnseenLoss, outcomeOf } from "./outcome.js";
 import { byId, element, show } from "./page.js";
@@ -53,7 +54,7 @@ export function showBanner(tone, ...words) {
 // The gravest, but that a pause comes before all that it may have caused.
 export function showStanding(status, items, failure) {
   const own = ofNode(status).filter(Boolean);
-  const others = status.role === "console" ? [...ofUnits(items), ...ofCommands()] : [["good", "This node is delivering"]];
+  const others = status.role === "console" ? [eventHeadline(), ...ofUnits(items), ...ofCommands()] : [["good", "This node is delivering"]];
   const all = [...own, ...others, failure && ["wait", "Some of this page may be out of date"]].filter(Boolean);
   const gravest = ["bad", "wait", "plain", "good"].map((tone) => all.find(([each]) => each === tone)).find(Boolean);
   showBanner(gravest[0], ...(status.pause ? own[0] : gravest).slice(1));

@@ -3,6 +3,7 @@
 import { showBanner, showStanding } from "./banner.js";
 import { chosenNode, showBoard, startBoard } from "./board.js";
 import { conditionOf } from "./condition.js";
+import { markEventsSeen, refreshEvents, showEvents } from "./events.js";
 import { send, showCondition } from "./form.js";
 import { refreshLinks } from "./links.js";
 import { extendLog } from "./log.js";
@@ -84,6 +85,7 @@ function draw() {
   }
   if (isOnBoard()) {
     const pause = status.pause ? "This console is out of touch. Units may have moved since they reported, and sound ones may show as silent." : "";
+    showEvents();
     showBoard(items, status, answers, silence ? "Units may have moved since they reported." : pause);
   }
 }
@@ -113,7 +115,7 @@ async function refresh() {
     const parts = await Promise.allSettled([loadRoster(next.roster_revision)]);
     takeStatus(next, askedAt);
     drawIfRested();
-    parts.push(...await Promise.allSettled([refreshSent(status), !isOnBoard() && extendLog(status).then(showCondition)]));
+    parts.push(...await Promise.allSettled([refreshSent(status), refreshEvents(status), !isOnBoard() && extendLog(status).then(showCondition)]));
     failure = parts.find((part) => part.reason)?.reason;
     if (failure) {
       forgetRoster();
@@ -172,6 +174,10 @@ byId("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   keepToken(byId("token").value);
   byId("sign-in").reset();
+});
+byId("events-seen").addEventListener("click", () => {
+  markEventsSeen();
+  draw();
 });
 startBoard(draw);
 window.addEventListener("hashchange", takeTokenFromLink);

@@ -1,0 +1,93 @@
+#include "core/service/event/event.h"
+
+#include "core/base/require.h"
+#include "core/base/short_text.h"
+#include "core/service/proof/crypto.h"
+#include "core/service/receipt/receipt_mac.h"
+
+namespace emberline {
+
+namespace {
+
+constexpr Duration age_step = state_delay_step * stamp_tick;
+constexpr std::uint32_t age_steps_max = std::numeric_limits<std::uint32_t>::max();
+constexpr unsigned age_order = 3;
+constexpr std::string_view bulletin_purpose = "emberline bulletin";
+
+std::uint32_t steps_of(Duration age) {
+    return static_cast<std::uint32_t>(std::clamp<std::int64_t>(age / age_step, 0, age_steps_max));
+}
+
+Bytes signed_text(ByteView list) {
+    Bytes text(bulletin_purpose.begin(), bulletin_purpose.end());
+    std::ranges::copy(list, std::back_inserter(text));
+    return text;
+}
+
+}  // namespace
+
+void require_event_text(std::string_view text) {
+    if (const auto fault = text.empty() ? "is empty" : short_text_fault(text)) {
+        throw InputError("the event's text " + *fault);
+    }
+}
+
+void write_event(BitWriter& out, const UnitEvent& event) {
+    out.bits(static_cast<std::uint64_t>(event.unit), node_bits);
+    out.bits(static_cast<std::uint64_t>(event.id), event_id_bits);
+    out.number(steps_of(event.age), age_order);
+    write_short_text(out, event.text);
+}
+
+UnitEvent read_event(BitReader& in) {
+    UnitEvent event{static_cast<NodeId>(in.bits(node_bits)), EventId{in.bits(event_id_bits)}};
+    event.age = static_cast<std::int64_t>(in.number_up_to(age_steps_max, age_order)) * age_step;
+    event.text = read_short_text(in);
+    if (event.unit == no_node || event.text.empty()) {
+        in.fail();
+    }
+    return event;
+}
+
+TargetReceipt seal_event(const PairKey& key, const UnitEvent& event, LogIndex tip) {
+    TargetReceipt sealed{.index = tip,
+                         .place = static_cast<std::uint16_t>(event.unit),
+                         .word = TargetReceipt::Word::event,
+                         .state = {.rest = event.text, .delay = steps_of(event.age)},
+                         .event = event.id};
+    sealed.mac = mac_of(key, LogHash{}, sealed);
+    return sealed;
+}
+
+std::optional<UnitEvent> open_event(const PairKey& key, const TargetReceipt& sealed) {
+    if (sealed.word != TargetReceipt::Word::event || sealed.state.rest.empty() ||
+        sealed.mac != mac_of(key, LogHash{}, sealed)) {
+        return std::nullopt;
+    }
+    return UnitEvent{NodeId{sealed.place}, sealed.event, sealed.state.rest, sealed.state.delay * age_step};
+}
+
+Bytes sign_bulletin(const SigningKey& key, std::span<const UnitEvent> events) {
+    BitWriter out;
+    out.number(events.size());
+    for (const UnitEvent& event : events) {
+        write_event(out, event);
+    }
+    out.raw(sign(key, signed_text(out.bytes())));
+    return std::move(out).take();
+}
+
+std::vector<UnitEvent> events_in(ByteView bulletin) {
+    BitReader in{bulletin};
+    std::vector<UnitEvent> events(in.number_up_to(bulletin.size()));
+    std::ranges::generate(events, [&] { return read_event(in); });
+    return in.rest().size() == signature_bytes && in.ok() ? events : std::vector<UnitEvent>{};
+}
+
+bool is_bulletin_of(const PublicKey& console, ByteView bulletin) {
+    return bulletin.size() > signature_bytes &&
+           is_signed_by(console, signed_text(bulletin.first(bulletin.size() - signature_bytes)),
+                        bulletin.last(signature_bytes));
+}
+
+}  // namespace emberline

@@ -1,0 +1,54 @@
+// What a unit tells the consoles outside the order. docs/maintainers/events.md has the design.
+#pragma once
+
+#include "core/port/credentials.h"
+#include "core/port/disk.h"
+#include "core/service/receipt/target_receipt.h"
+
+namespace emberline {
+
+struct UnitEvent {
+    NodeId unit{};
+    EventId id{};
+    std::string text;  // a short text, not empty
+    Duration age{};    // at least so long has passed since it was raised, on the node's clock
+
+    [[nodiscard]] bool is(const UnitEvent& other) const { return unit == other.unit && id == other.id; }
+};
+
+// An event at one node, which goes on counting its age.
+struct HeldEvent {
+    UnitEvent event;
+    Instant since;
+
+    [[nodiscard]] UnitEvent at(Instant now) const {
+        return {event.unit, event.id, event.text, event.age + (now - since)};
+    }
+};
+
+inline constexpr std::size_t waiting_events_max = 64;  // at the unit that raised them
+inline constexpr std::size_t kept_events_max = 2048;   // at a console
+
+struct RaisedEvent {
+    EventId id{};
+    WriteId write = 0;  // it outlives a restart once this is durable
+};
+
+// Throws InputError, which says why.
+void require_event_text(std::string_view text);
+
+void write_event(BitWriter& out, const UnitEvent& event);
+[[nodiscard]] UnitEvent read_event(BitReader& in);
+
+// An event goes to its first console as a receipt does. `tip` only keeps it short on air.
+[[nodiscard]] TargetReceipt seal_event(const PairKey& key, const UnitEvent& event, LogIndex tip);
+// Nothing unless that key's unit has sealed it.
+[[nodiscard]] std::optional<UnitEvent> open_event(const PairKey& key, const TargetReceipt& sealed);
+
+// A console's signed list of events, as the body of a notice.
+[[nodiscard]] Bytes sign_bulletin(const SigningKey& key, std::span<const UnitEvent> events);
+// Empty if it is malformed. It checks no signature.
+[[nodiscard]] std::vector<UnitEvent> events_in(ByteView bulletin);
+[[nodiscard]] bool is_bulletin_of(const PublicKey& console, ByteView bulletin);
+
+}  // namespace emberline

@@ -1,0 +1,207 @@
+#include "core/service/event/events.h"
+
+#include <ranges>
+
+#include "core/base/deadline.h"
+
+namespace emberline {
+
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t events_under_way_max = 4;
+// One quick repeat mends a loss. The later ones are rare, since a backlog of bulletins may be the cause.
+constexpr std::array<Duration, 4> repeat_gaps{2s, 8s, 20s, 40s};
+constexpr std::size_t tries_at_nearest = 2;
+constexpr Duration look_gap = 1s;  // for a way to a console
+constexpr Duration disk_gap = 50ms;
+
+// All bulletins together take about a frame of each node's in two seconds, after a burst.
+constexpr Duration air_time_per_byte = 9ms;
+constexpr Duration air_burst = 3s;
+constexpr Duration lot_max = 2s;  // so that one console's bulletin reaches the others that waited
+constexpr Stamp bulletin_life = 2min / stamp_tick;
+constexpr Duration retiring_gap = 5s;
+// The pace allows about 160 in a bulletin's life.
+constexpr std::size_t bulletins_max = 512;
+
+}  // namespace
+
+Events::Events(Host host, const Records& records, Seed seed, Instant now)
+    : host_(std::move(host)),
+      random_(seed),
+      own_("event/own/", records, host_.writes, now),
+      heard_("event/heard/", records, host_.writes, now),
+      air_paid_until_(now - air_burst) {
+    plan(now);
+}
+
+std::optional<RaisedEvent> Events::raise(Instant now, const std::string& text) {
+    require_event_text(text);
+    if (own_.items().size() >= waiting_events_max) {
+        return std::nullopt;
+    }
+    const EventId id{random_.below(std::uint64_t{1} << event_id_bits)};
+    const RaisedEvent raised{id, own_.add(now, {host_.config.id, id, text}).write};
+    on_timer(now);
+    return raised;
+}
+
+void Events::send_due(Instant now) {
+    for (SavedEvents::Item& item :
+         own_.items() | std::views::values | std::views::take(events_under_way_max)) {
+        if (item.due > now) {
+            continue;
+        }
+        bool is_sent = host_.config.role == Role::console;
+        if (is_sent) {
+            take(now, item.at(now));
+        } else if (const std::vector<NodeId> consoles = host_.consoles(); !consoles.empty()) {
+            const NodeId console =
+                consoles[item.tries < tries_at_nearest ? 0 : (item.tries - 1) % consoles.size()];
+            const std::optional<PairKey> key = host_.trust.key_with(console, end_of_log);
+            is_sent = !key || host_.unicast(now, console, seal_event(*key, item.at(now), host_.tip()));
+        }
+        item.due =
+            now + (is_sent ? repeat_gaps.at(std::min(item.tries++, repeat_gaps.size() - 1)) : look_gap);
+    }
+}
+
+void Events::hear(Instant now, const TargetReceipt& sealed) {
+    const NodeId unit{sealed.place};
+    const std::optional<PairKey> key =
+        host_.config.role == Role::console ? host_.trust.pair_key(unit) : std::nullopt;
+    if (const std::optional<UnitEvent> event = key ? open_event(*key, sealed) : std::nullopt) {
+        take(now, *event);
+        plan(now);
+    }
+}
+
+// A unit that repeats one after its bulletin has gone has missed that.
+void Events::take(Instant now, const UnitEvent& event) {
+    SavedEvents::Item& item = keep(now, event);
+    if (!item.due && (!item.told || now > *item.told + bulletin_life * stamp_tick)) {
+        item.due = now;
+    }
+}
+
+SavedEvents::Item& Events::keep(Instant now, const UnitEvent& event) {
+    if (const auto known = heard_.find(event); known != heard_.items().end()) {
+        return known->second;
+    }
+    if (heard_.items().size() >= kept_events_max) {
+        heard_.erase(heard_.items().begin());
+    }
+    return heard_.add(now, event);
+}
+
+void Events::hear(Instant now, const Notice& bulletin) {
+    const Stamp mesh_time = host_.mesh_time(now);
+    const auto at = static_cast<Stamp>(bulletin.key.detail);
+    const std::vector<UnitEvent> events = events_in(bulletin.body);
+    if (events.empty() || std::cmp_greater(bulletin.key.detail, mesh_time + 1) ||
+        mesh_time >= at + bulletin_life || bulletins_.size() >= bulletins_max ||
+        !host_.gossip.post(bulletin)) {
+        return;
+    }
+    bulletins_[bulletin.key] = at;
+    air_paid_until_ =
+        std::max(air_paid_until_, now - air_burst) + std::ssize(bulletin.body) * air_time_per_byte;
+    lot_ = air_paid_until_ > now ? random_.between({}, lot_max) : Duration{};
+
+    const bool is_console = host_.config.role == Role::console;
+    const bool matters = is_console || std::ranges::count(events, host_.config.id, &UnitEvent::unit) > 0;
+    const auto key = matters ? host_.trust.console_key(bulletin.key.author, end_of_log) : std::nullopt;
+    if (key && is_bulletin_of(*key, bulletin.body)) {
+        for (const UnitEvent& event : events) {
+            if (const auto own = own_.find(event); own != own_.items().end()) {
+                own_.erase(own);
+            }
+            if (is_console) {
+                SavedEvents::Item& item = keep(now, event);
+                item.due.reset();
+                item.told = now;
+            }
+        }
+    }
+    plan(now);
+}
+
+// Its unit forgets an event that a bulletin names, so this console has saved it by then.
+void Events::post_bulletin(Instant now) {
+    constexpr std::size_t rest_bytes_max = signature_bytes + 2;
+    std::vector<UnitEvent> events;
+    BitWriter list;
+    for (const SavedEvents::Item& item : heard_.items() | std::views::values) {
+        if (item.due && host_.writes.is_durable(item.write)) {
+            write_event(list, item.at(now));
+            if (list.bytes().size() + rest_bytes_max > usual_notice_bytes_max) {
+                break;
+            }
+            events.push_back(item.at(now));
+        }
+    }
+    if (!events.empty() && host_.trust.standing_at(end_of_log) == Standing::holder) {
+        const NoticeKey key{Topic::event, host_.config.id, static_cast<std::uint64_t>(host_.mesh_time(now))};
+        if (!bulletins_.contains(key)) {
+            hear(now, Notice{key, 0, sign_bulletin(host_.config.credentials.signing.value(), events)});
+        }
+    }
+}
+
+void Events::retire_bulletins(Instant now) {
+    const Stamp mesh_time = host_.mesh_time(now);
+    std::erase_if(bulletins_, [&](const auto& bulletin) {
+        const bool is_old = mesh_time >= bulletin.second + bulletin_life;
+        if (is_old) {
+            host_.gossip.retire(bulletin.first);
+        }
+        return is_old;
+    });
+}
+
+void Events::on_timer(Instant now) {
+    if (!is_due(now, deadline_) && own_.items().empty()) {
+        return;
+    }
+    retire_bulletins(now);
+    send_due(now);
+    if (now >= air_paid_until_ + lot_) {
+        post_bulletin(now);
+    }
+    plan(now);
+}
+
+// All nodes retire a bulletin in the same slot, or their digests would differ.
+void Events::plan(Instant now) {
+    deadline_.reset();
+    if (!bulletins_.empty()) {
+        const Stamp left =
+            std::ranges::min(bulletins_ | std::views::values) + bulletin_life - host_.mesh_time(now);
+        deadline_ = now + std::clamp<Duration>(left * stamp_tick, stamp_tick, retiring_gap);
+    }
+    for (const SavedEvents::Item& item :
+         own_.items() | std::views::values | std::views::take(events_under_way_max)) {
+        deadline_ = earliest({deadline_, item.due.value_or(now + disk_gap)});
+    }
+    if (std::ranges::any_of(heard_.items(), [](const auto& item) { return item.second.due.has_value(); })) {
+        deadline_ = earliest({deadline_, std::max(air_paid_until_ + lot_, now + disk_gap)});
+    }
+}
+
+bool Events::is_waiting(EventId id) const {
+    return std::ranges::any_of(own_.items(), [id](const auto& item) { return item.second.event.id == id; });
+}
+
+std::vector<UnitEvent> Events::heard(Instant now, std::optional<EventId> after) const {
+    std::vector<UnitEvent> events;
+    for (auto item = heard_.items().rbegin(); item != heard_.items().rend() && item->second.event.id != after;
+         ++item) {
+        events.push_back(item->second.at(now));
+    }
+    std::ranges::reverse(events);
+    return events;
+}
+
+}  // namespace emberline

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "core/base/random.h"
+#include "core/replica/gossip_store.h"
+#include "core/service/event/saved_events.h"
+#include "core/service/proof/trust.h"
+
+namespace emberline {
+
+// One node's part in events. It repeats its own until a bulletin names them, and passes bulletins on. A
+// console keeps all that it hears, and puts those that came to it in bulletins.
+class Events {
+public:
+    struct Host {
+        const NodeConfig& config;
+        const Trust& trust;
+        WriteQueue& writes;
+        GossipStore& gossip;
+        std::function<Stamp(Instant)> mesh_time;
+        std::function<LogIndex()> tip;
+        std::function<std::vector<NodeId>()> consoles;  // to which a way is known, nearest first
+        std::function<bool(Instant, NodeId console, const TargetReceipt&)> unicast;
+    };
+
+    Events(Host host, const Records& records, Seed seed, Instant now);
+
+    // Nothing if too many wait. Throws InputError unless `text` is a short text.
+    std::optional<RaisedEvent> raise(Instant now, const std::string& text);
+    void hear(Instant now, const TargetReceipt& sealed);
+    void hear(Instant now, const Notice& bulletin);
+    void on_timer(Instant now);
+    [[nodiscard]] std::optional<Instant> next_deadline() const { return deadline_; }
+
+    [[nodiscard]] bool is_waiting(EventId id) const;
+    // At a console, in the order in which they came. If `after` is among them, only the later ones.
+    [[nodiscard]] std::vector<UnitEvent> heard(Instant now, std::optional<EventId> after) const;
+
+private:
+    void send_due(Instant now);
+    void take(Instant now, const UnitEvent& event);
+    SavedEvents::Item& keep(Instant now, const UnitEvent& event);
+    void post_bulletin(Instant now);
+    void retire_bulletins(Instant now);
+    void plan(Instant now);
+
+    Host host_;
+    Random random_;
+    SavedEvents own_;
+    SavedEvents heard_;
+    std::map<NoticeKey, Stamp> bulletins_;  // that stand, with their times
+    Instant air_paid_until_;                // by all consoles' bulletins
+    Duration lot_{};
+    std::optional<Instant> deadline_;
+};
+
+}  // namespace emberline

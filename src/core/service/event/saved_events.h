@@ -1,0 +1,33 @@
+#pragma once
+
+#include "core/disk/write_queue.h"
+#include "core/service/event/event.h"
+
+namespace emberline {
+
+// A list of events that outlives a restart, with a record for each.
+class SavedEvents {
+public:
+    struct Item : HeldEvent {
+        WriteId write = 0;
+        std::optional<Instant> due;   // to be sent
+        std::optional<Instant> told;  // in a bulletin
+        std::size_t tries = 0;
+    };
+    using Items = std::map<std::uint64_t, Item>;  // oldest first
+
+    SavedEvents(std::string prefix, const Records& records, WriteQueue& writes, Instant now);
+
+    Item& add(Instant now, const UnitEvent& event);
+    void erase(Items::iterator item);
+    [[nodiscard]] Items::iterator find(const UnitEvent& event);
+    [[nodiscard]] Items& items() { return items_; }
+    [[nodiscard]] const Items& items() const { return items_; }
+
+private:
+    std::string prefix_;
+    WriteQueue& writes_;
+    Items items_;
+};
+
+}  // namespace emberline

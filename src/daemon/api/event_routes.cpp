@@ -1,0 +1,92 @@
+#include "daemon/api/event_routes.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "core/base/names.h"
+#include "core/base/require.h"
+#include "core/time/pace.h"
+#include "daemon/api/command_goal.h"
+#include "daemon/api/documents.h"
+#include "daemon/api/query_options.h"
+#include "table/text.h"
+
+namespace emberline {
+namespace {
+
+constexpr std::chrono::milliseconds poll_gap{50};
+constexpr std::chrono::seconds usual_wait{30};   // on the node's clock
+constexpr std::size_t events_at_once_max = 256;  // the same thread serves the radio
+
+}  // namespace
+
+void EventRoutes::raise(const HttpRequest& request, const ExchangePointer& exchange) {
+    const QueryOptions options{request, {"wait", "timeout_s"}};
+    require_event_text(request.body);
+    const Duration patience =
+        options.seconds("timeout_s", patience_max).value_or(Pace{host_.config().radio}.real(usual_wait));
+    const SenderPointer sender = options.flag("wait") ? waiters_.add({exchange, WallClock::now() + patience})
+                                                      : std::make_shared<Sender>(Sender{exchange});
+    if (!sender) {
+        return;
+    }
+    host_.soon([this, sender, text = request.body](Node& node, Instant now) {
+        const std::optional<RaisedEvent> raised = node.raise_event(now, text);
+        if (!raised) {
+            sender->exchange->reply(
+                error_response(HttpStatus::too_many, "queue_full",
+                               fmt::format("{} events wait at this unit already", waiting_events_max)));
+            return;
+        }
+        host_.once_saved(raised->write, [this, sender, id = raised->id](bool is_saved) {
+            if (is_saved) {
+                answer(sender, id);
+            } else {
+                sender->exchange->reply(error_response(
+                    HttpStatus::unavailable, "disk_failing",
+                    "this unit sends the event, but cannot save it, and a restart would lose it"));
+            }
+        });
+    });
+}
+
+void EventRoutes::answer(const SenderPointer& sender, EventId id) {
+    const bool is_received = !host_.node().is_event_waiting(id);
+    if (is_received || !sender->waits_until) {
+        sender->exchange->reply({.body = to_line({{"id", hex_name(id)}, {"received", is_received}})});
+    } else if (WallClock::now() < *sender->waits_until) {
+        sender->exchange->after(poll_gap, [this, sender, id] { answer(sender, id); });
+    } else {
+        sender->exchange->reply(
+            error_response(HttpStatus::timed_out, "timeout",
+                           "no console is known to have the event yet; this unit goes on sending it"));
+    }
+}
+
+void EventRoutes::read(const HttpRequest& request, const ExchangePointer& exchange) {
+    const std::optional<std::string> after = QueryOptions{request, {"after"}}.text("after");
+    const std::optional<EventId> last = after ? from_hex_name<EventId>(*after) : std::nullopt;
+    if (after && !last) {
+        throw InputError(fmt::format("after is an event's id, and not {}", in_quotes(*after)));
+    }
+    if (host_.config().role != Role::console) {
+        exchange->reply(error_response(HttpStatus::conflict, "not_a_console", "only a console hears events"));
+        return;
+    }
+    host_.soon([exchange, last, pace = Pace{host_.config().radio}](Node& node, Instant now) {
+        std::vector<UnitEvent> events = node.events(now, last);
+        events.resize(std::min(events.size(), events_at_once_max));
+        std::string lines;
+        for (const UnitEvent& event : events) {
+            lines += to_line({{"id", hex_name(event.id)},
+                              {"node", event.unit},
+                              {"name", text_or_null(node.roster().directory().label_of(event.unit).name)},
+                              {"text", printable(event.text)},
+                              {"age_min_s", pace.real(event.age) / std::chrono::seconds{1}}});
+        }
+        exchange->reply({.content_type = json_lines_type, .body = std::move(lines)});
+    });
+}
+
+}  // namespace emberline

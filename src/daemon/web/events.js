@@ -1,0 +1,45 @@
+// What sensors have reported. An event stays in the banner until somebody at this browser has seen it.
+
+import { byId, call, element, factsOf, show, spanOf } from "./page.js";
+import { nameOf } from "./roster.js";
+
+const KEPT_MAX = 2048;
+const SHOWN_MAX = 50;
+const SEEN_SHOWN = 3;
+
+let events = []; // oldest first
+let source = null;
+
+function unseenEvents() {
+  const seen = new Set(localStorage.getItem("seen-events")?.split(","));
+  return events.filter(({ id }) => !seen.has(id));
+}
+
+export async function refreshEvents(status) {
+  if (source !== `${status.mesh} ${status.node}`) {
+    [source, events] = [`${status.mesh} ${status.node}`, []];
+  }
+  const lines = status.role === "console" ? await call(`v1/events${events.length > 0 ? `?after=${events.at(-1).id}` : ""}`) : [];
+  const ids = new Set(lines.map(({ id }) => id));
+  events = [...events.filter(({ id }) => !ids.has(id)), ...lines.map((line) => ({ ...line, at: Date.now() }))].slice(-KEPT_MAX);
+}
+
+export function markEventsSeen() {
+  localStorage.setItem("seen-events", events.map(({ id }) => id).join());
+}
+
+export function eventHeadline() {
+  const unseen = unseenEvents();
+  const last = unseen.at(-1);
+  return last && ["bad", ...factsOf([unseen.length > 1 && `${unseen.length} events`, nameOf(last.node), last.text])];
+}
+
+export function showEvents() {
+  const unseen = unseenEvents();
+  const shown = unseen.length > 0 ? unseen.slice(-SHOWN_MAX) : events.slice(-SEEN_SHOWN);
+  const ageOf = (event) => `at least ${spanOf(event.age_min_s + Math.floor((Date.now() - event.at) / 1000))} ago`;
+  byId("events").hidden = events.length === 0;
+  byId("events-seen").hidden = unseen.length === 0;
+  show("event-rows", ...shown.reverse().map((event) => element("li", "", ...factsOf([nameOf(event.node), event.text, ageOf(event)]))),
+    ...(unseen.length > SHOWN_MAX ? [element("li", "", `and ${unseen.length - SHOWN_MAX} earlier ones`)] : []));
+}

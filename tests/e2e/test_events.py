@@ -1,0 +1,35 @@
+"""A sensor's event reaches the consoles."""
+
+from live_mesh import eventually
+
+
+def events_at(console, **options):
+    return console.call("GET", "/v1/events", **options).lines
+
+
+def test_an_event_reaches_each_console_and_outlasts_its_restart(mesh):
+    sensor = mesh.relays[-1]
+    first = sensor.call("POST", "/v1/events", "FIRE 91°C".encode(), wait="true", timeout_s=50).json
+    assert first["received"]
+    for console in mesh.consoles:
+        eventually(lambda: events_at(console))
+    second = mesh.consoles[0].call("POST", "/v1/events", b"all clear").json
+    for console in mesh.consoles:
+        eventually(lambda: events_at(console, after=first["id"]))
+    mesh.consoles[0].stop()
+    mesh.consoles[0].start()
+    for console in mesh.consoles:
+        assert [(event["id"], event["node"], event["text"]) for event in events_at(console)] == [
+            (first["id"], sensor.id, "FIRE 91°C"), (second["id"], 1, "all clear")]
+
+
+def test_unfit_events_and_too_many_are_refused(make_mesh):
+    [sensor] = make_mesh(consoles=1, relays=1).relays
+    sensor.start()
+    for text in (b"", b"x" * 33, b"\xff"):
+        assert sensor.call("POST", "/v1/events", text).refusal == (400, "invalid")
+    assert sensor.call("GET", "/v1/events").refusal == (409, "not_a_console")
+    assert sensor.call("POST", "/v1/events", b"smoke", wait="true", timeout_s=0.1).refusal == (504, "timeout")
+    for _ in range(63):
+        assert not sensor.call("POST", "/v1/events", b"smoke").json["received"]
+    assert sensor.call("POST", "/v1/events", b"smoke").refusal == (429, "queue_full")

@@ -1,0 +1,76 @@
+// Sensors tell the consoles, outside the order.
+#include "sim/stories.h"
+
+namespace emberline {
+namespace {
+
+EventId raise_at(Mesh& mesh, NodeId unit, const std::string& text) {
+    EventId id{};
+    mesh.call(unit, [&](Node& at, Instant now) { id = at.raise_event(now, text).value().id; });
+    return id;
+}
+
+std::vector<std::string> heard_at(Mesh& mesh, NodeId console) {
+    std::vector<std::string> texts;
+    mesh.call(console, [&](Node& at, Instant now) {
+        std::ranges::transform(at.events(now), std::back_inserter(texts), &UnitEvent::text);
+    });
+    return texts;
+}
+
+bool is_waiting(Mesh& mesh, NodeId unit, EventId id) {
+    bool waits = false;
+    mesh.call(unit, [&](Node& at, Instant) { waits = at.is_event_waiting(id); });
+    return waits;
+}
+
+TEST(EventStory, AnEventOutlastsACutAndRestartsAndReachesEachConsoleOnce) {
+    Mesh mesh{field(ribbon_of(30), 2)};
+    warm_up(mesh);
+    const NodeId sensor = node(30);
+    mesh.cut(FaultKind::partition, {sensor});
+    const EventId id = raise_at(mesh, sensor, "FIRE 91C");
+    mesh.run_for(5s);
+    mesh.crash(sensor);
+    mesh.boot(sensor);
+    mesh.run_for(5s);
+    EXPECT_TRUE(is_waiting(mesh, sensor, id));
+    mesh.heal();
+    EXPECT_TRUE(mesh.run_until([&] { return !is_waiting(mesh, sensor, id); }, 90s));
+    mesh.run_for(3min);
+    mesh.crash(node(2));
+    mesh.boot(node(2));
+    for (const NodeId console : nodes(1, 2)) {
+        EXPECT_THAT(heard_at(mesh, console), ElementsAre("FIRE 91C"));
+    }
+}
+
+TEST(EventStory, AnotherConsoleTakesItIfTheNearestIsDead) {
+    for (const std::size_t dead : {1, 2}) {
+        Mesh mesh{field(ribbon_of(30), 2)};
+        warm_up(mesh);
+        mesh.crash(node(dead));
+        raise_at(mesh, node(30), "smoke");
+        EXPECT_TRUE(mesh.run_until([&] { return !heard_at(mesh, node(3 - dead)).empty(); }, 60s));
+    }
+}
+
+TEST(EventStory, AWholeFieldTripsAtOnceAndCommandsGoOn) {
+    Scenario scenario = incident_field();
+    add_load(scenario, nodes(1, 12), 5, 0s, 30s);
+    Mesh mesh{scenario};
+    warm_up(mesh);
+    mesh.run_for(5s);
+    for (const NodeId unit : mesh.nodes()) {
+        raise_at(mesh, unit, "FIRE 91C");
+    }
+    mesh.run_for(30s);
+    EXPECT_EQ(mesh.delivered_count(node(100)), 150);
+    mesh.run_for(30s);
+    for (const NodeId console : nodes(1, 12)) {
+        EXPECT_THAT(heard_at(mesh, console), testing::SizeIs(100));
+    }
+}
+
+}  // namespace
+}  // namespace emberline
