@@ -16,7 +16,7 @@ Older topics say *parcel* for message, *piece* for fragment, *mark* for watermar
 | [How long to wait for a console](patience.md) | The wait follows measured delays. Each simpler rule stalled longer, or dropped live consoles. |
 | [Consoles that keep restarting, or save slowly](failing-consoles.md) | One that has just stalled others waits for admission, and a slow card stamps ahead. |
 | [Choosing and replacing voters](choosing-voters.md) | A roll call, then volunteers. Voters stand five hops apart, since at three one blast took most. |
-| [Choosing founders, and using their entry once](founders.md) | Up to 31, spread by place. `install` moves the entry, so that it is used once. |
+| [Choosing founders, and using their entry once](founders.md) | Up to 31, spread by place. `install` moves the entry, so that it is used once. A drop's first wave can found alone. |
 | [What a console may stamp while the order is paused](long-pauses.md) | Stamping stops 18 s after the oldest waiting message. With no such bound, a pause became final. |
 | [Shutting a unit out](revocation.md) | Signed orders in the log, and a wrapped key for each unit. The key changes in 17 to 25 s. |
 | [A unit with another history](strays.md) | The side whose order works wins. Before, one stray halted every node in its range. |
@@ -54,6 +54,7 @@ Older topics say *parcel* for message, *piece* for fragment, *mark* for watermar
 | [Reading tables](tables.md) | One strict reader finds the delimiter and the header together, and refuses what is ambiguous. |
 | [Receipts](receipts.md) | Unicast in free air, and otherwise handed on in own slots. A flood for each broke the budget, and riding on data frames was slow. |
 | [Proven receipts, and a nonce for each installation](installation-nonces.md) | A MAC and a nonce replace the hold of 3 s, but for used cards on machines with no serial. Confirming is about 2 s quicker, and still misses its target. |
+| [Events](events.md) | One console takes each, and floods signed bulletins. All have it in under 4 s, but 200 at once double the commands' p99. |
 | [Two units with one id](twins.md) | Running twins prove it by answering each other. Nonces were added later. |
 | [The table of units](census.md) | A census along a tree, only while somebody looks. An open table breaks the idle bound. |
 | [The census keeps what it has acknowledged](census-custody.md) | Slow down, and never drop. A ring of 1,532 is heard whole, where 777 were. |
@@ -80,6 +81,7 @@ Older topics say *parcel* for message, *piece* for fragment, *mark* for watermar
 | [Followers and claims](claims.md) | A swamped node claims ten slots for one supplier. One hilltop fell from 95 s to 2.6, but a strip stays slow. |
 | [Doors, high consoles and weak links](doors-and-high-consoles.md) | A crowd leaves slots to its outsiders, and a console on a hill claims some. On weak links bursts pass, except soon after a boot. |
 | [Crowds and posts](crowds.md) | Guests from 40 neighbours on. Consoles at a post get reserved slots, and a pool by demand. |
+| [Sixty-four live consoles](many-consoles.md) | The limit was the room for links in a hello, and not for watermarks. |
 | [Weak links](weak-links.md) | Fewer slots and a slower pace carry 8 to 11 a second. Random slots collapse. |
 | [Slots planned from a survey](slot-planner.md) | Built, and not in the product. A disc carries 36 to 40 a second for 32, `sinr` a fifth more, and a hilltop no more. |
 | [Bad draws](bad-draws.md) | Reporting jammed slots gained nothing. Each field had a cause of its own. |
