@@ -46,6 +46,17 @@ void expect_alike(const Link& read, const Link& written) {
     EXPECT_NEAR(read.quality, written.quality, 0.034);
 }
 
+TEST(Hello, ItCarriesALifelineAndItsHushes) {
+    const Hello written{.hushes = {2, hush_max}, .lifeline = NodeId{65535}, .depth = 1};
+    BitWriter out;
+    write_hello(out, written, 1000);
+    BitReader in{out.bytes()};
+    const Hello read = read_hello(in);
+    EXPECT_TRUE(in.ok());
+    EXPECT_EQ(std::tie(read.hushes, read.lifeline, read.depth),
+              std::tie(written.hushes, written.lifeline, written.depth));
+}
+
 TEST(Hello, ItKeepsToItsRoomAndSaysWhenLinksWereLeftOut) {
     Random random{Seed{1}};
     for (int round = 0; round < 1000; ++round) {

@@ -71,6 +71,20 @@ SEEDED_STORY(LayoutStory, TwoConsolesOnHillsHoldNobodyUp) {
     figure("everywhere_p99_s", play(scenario, 35s).everywhere.p99);
 }
 
+SEEDED_STORY(LayoutStory, ARelayWhoseOneLinkFarSendersDrownKeepsUp) {
+    std::vector<Point> places = grid_of(144);
+    const Point edge =
+        *std::ranges::max_element(places, {}, [](Point place) { return place.x_m + place.y_m; });
+    Random random{Seed{1}};
+    shuffle(random, places);
+    places.push_back({edge.x_m + 0.97, edge.y_m});  // half a decibel to spare
+    Scenario scenario = field(places, 12);
+    scenario.radio.model = RadioModel::sinr;
+    scenario.radio.terrain.shadowing_db = 0;
+    add_load(scenario, nodes(1, 12), 5, 0s, 25s);
+    figure("everywhere_p99_s", play(scenario, 45s).everywhere.p99);
+}
+
 TEST(LayoutStory, SixHundredNodesArePoweredInOneYard) {
     Mesh mesh{field(yard_of(600), 12)};
     warm_up(mesh);

@@ -11,6 +11,7 @@ constexpr unsigned stray_delay_steps = 4;
 // Repair can press for a long time, and leases would run out. A claimant's hello never waits: its slots are
 // few, and nothing reaches it until its claim is heard.
 constexpr int hello_patience = 4;
+constexpr double calling_chance = 0.6;  // for a lifeline, in a slot that others may call in too
 constexpr int hails_max = 24;
 constexpr Duration hail_gap = std::chrono::milliseconds{120};
 
@@ -41,6 +42,10 @@ std::optional<Slot> HelloSender::borrows_at(Instant /*now*/, Slot first) const {
 
 std::optional<Bid> HelloSender::offer(const Turn& turn) {
     const bool is_due = turn.now >= presence_.hello_due();
+    if (turn.access == Access::hushed && presence_.lifeline().is_unanswered() &&
+        !HushPlace::of(turn.slot).is_suppliers() && random_.chance(calling_chance)) {
+        return Bid{priority::strayed, [this, &turn] { return write(turn, 0); }};
+    }
     if (turn.access != Access::claimed) {
         const bool meets = Presence::next_meeting(turn.slot) == turn.slot;
         if (meets && !presence_.attends_meetings()) {

@@ -19,6 +19,8 @@ public:
     [[nodiscard]] Access access(Instant now, Slot slot);
 
 private:
+    [[nodiscard]] bool is_hushed(Slot slot) const;
+    [[nodiscard]] bool is_hushed_for_me(Slot slot) const;
     [[nodiscard]] bool pools() const;
     [[nodiscard]] bool is_pooled(Slot slot) const;
     [[nodiscard]] bool is_a_claimants(Slot slot) const;
