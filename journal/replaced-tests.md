@@ -164,3 +164,18 @@ Both ages were true, but the table showed the earlier state until the next censu
 
 `RosterCheck`'s own roster now lets no enrolment rename an id, as the product does (seed 1100001011). Its invariant is unchanged, but it shares that rule, so `RosterStory.AnEnrolmentTakesNoNameFromUnderACommand` is the guard.
 `test_suspend.py` now waits while its witness knows no age, where it raised a `TypeError`. A second reader found it as strict: the wait still ends only at a known age of over 20 s, and no assertion changed. The scene had only ever made sure that the sleeper knew the age.
+
+## After `6f80804c`
+
+Every change to an existing test, checker or limit was read as a diff, by someone who wrote none of them.
+
+| change | verdict |
+| --- | --- |
+| five stories say 32 consoles, where they took the most | as strict: the same workloads. They no longer play the limit, which one new story does |
+| `Orders.AChangeTooLong…`, `WatermarkSharing`'s ample room | rightly corrected: both follow from 64 consoles |
+| `ReservedSlots.InTheLargestMembership…` waits 8 cycles, not 4 | rightly corrected for 73 members. **Weaker** in that nothing still holds 41 to four cycles |
+| `RosterCheck`: another console's try may follow an urgent command that shared no target with it (seed 1400001636) | rightly corrected, and the manual's promise is narrower for it. The excuse is **wider** than that sentence: it takes the routine command's targets from when that was given, and from the console's own receipts. A unit that joins the zone before the urgent command would pass too |
+| `GoOnOperator`: returning voters may catch up with their own history (seed 1400011699) | rightly corrected: that is the stated limit of `go-on`. A little **wider**, since one such voter excuses all, even emptied ones, for one boot |
+| `Ways.DistancesComeBackRounded…` | as strict: its too-far sample moved with the range |
+| `RecoveryStory.TheRelaysLoseTheSeconds…` goes on past seed 8 until one meets its scene | as strict: the eight keep every check, and the scene must still be met |
+| `AbsenceStory.ADeadConsole…` is new, and has two misses | it eases nothing. Its quiet row shows little, since that field stalls as long with no fault |
