@@ -50,5 +50,51 @@ TEST(WidthStory, SoItDoesBeforeTheWidthIsKnown) {
     lose_last_seconds_after(0s);
 }
 
+// Four consoles along a ribbon of 100 hops.
+void carry_along_a_ribbon(double per_second) {
+    std::vector<Point> places = ribbon_of(300);
+    for (std::size_t console = 1; console < 4; ++console) {
+        std::swap(places[console], places[100 * console - 1]);
+    }
+    Scenario scenario = field(places, 4);
+    scenario.warmup = 3min;
+    add_load(scenario, nodes(1, 4), per_second, TrueTime{}, TrueTime{30s});
+    Mesh mesh{scenario};
+    warm_up(mesh);
+    ASSERT_EQ(mesh.status(node(1)).sources.size(), 4U);
+    const auto has_all = [&](NodeId one) { return mesh.delivered_count(one) == scenario.commands.size(); };
+    EXPECT_TRUE(mesh.run_until([&] { return std::ranges::all_of(mesh.nodes(), has_all); }, 90s));
+    for (const auto& [label, command] : mesh.submitted()) {
+        ASSERT_FALSE(command.restamped);
+    }
+    EXPECT_EQ(mesh.status(node(1)).sources.size(), 4U);
+}
+
+TEST(WidthStory, ALightLoadCrossesAndNoConsoleIsDropped) {
+    carry_along_a_ribbon(1.5);
+}
+
+TEST(WidthStory, SoDoesAModerateOne) {
+    carry_along_a_ribbon(7);
+}
+
+TEST(WidthStory, OneCensusHearsEveryUnitOfALongLine) {
+    Mesh mesh{long_field(line_of(150))};
+    warm_up(mesh);
+    mesh.run_for(2min);
+    // One that only watches gets no second call.
+    mesh.call(node(1), [](Node& at, Instant now) { at.want_census(now, false); });
+    seconds_until(mesh, [&] {
+        bool waits = true;
+        mesh.call(node(1), [&](Node& at, Instant) { waits = at.awaits_census(); });
+        return !waits;
+    });
+    mesh.call(node(1), [&](Node& at, Instant now) {
+        EXPECT_EQ(std::ranges::count_if(mesh.nodes(),
+                                        [&](NodeId unit) { return at.unit(now, unit).heard != true; }),
+                  0);
+    });
+}
+
 }  // namespace
 }  // namespace emberline

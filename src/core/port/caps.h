@@ -12,6 +12,7 @@ struct Caps {
     // rate.
     std::size_t unaccepted_fragments = 256;
     // Nor does it stamp a command this long (18 s) after the oldest message that it knows to be waiting.
+    // A wide field adds two crossings.
     Stamp waiting_span = 2048;
     // A node with more of one source's messages has fallen behind, and needs a checkpoint.
     std::size_t pooled_messages = 4 * unaccepted_fragments;

@@ -18,6 +18,8 @@ struct Siting {
 
 // The fixed times allow for a field of this width.
 inline constexpr int usual_hops = 30;
+// Beyond this a field is a band, in which many floods are under way at once, in both directions.
+inline constexpr int wide_hops = 50;
 
 // A node's hops to the farthest voter or console.
 struct Farthest {
@@ -61,6 +63,7 @@ public:
     // How much longer a flood takes to cross the field than one of the usual width. A wait for something that
     // must cross it adds this, once for each crossing.
     [[nodiscard]] virtual Duration stretch() const = 0;
+    [[nodiscard]] bool is_wide() const { return width_hops() > wide_hops; }
     // How long the transport may now hold watermarks back on purpose, to save airtime. No source is late
     // sooner.
     virtual void set_watermarks_delay(Duration delay) = 0;

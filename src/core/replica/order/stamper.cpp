@@ -100,7 +100,8 @@ bool Stamper::has_room() const {
 
 bool Stamper::is_order_stalled() const {
     const Stamp next = next_stamp();
-    return next - common_.timeline.pool().first_stamp().value_or(next) > common_.caps.waiting_span;
+    return next - common_.timeline.pool().first_stamp().value_or(next) >
+           common_.caps.waiting_span + 2 * common_.stretch() / stamp_tick;
 }
 
 bool Stamper::is_far_ahead_of(Stamp mesh_time) const {

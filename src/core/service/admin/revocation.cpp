@@ -154,11 +154,11 @@ bool Revocation::have_all_left(const Order& order) const {
 // its quorum. And until the next view has made something stable, too few of its voters may have the log.
 void Revocation::step_key_change(Instant now, Order& order) {
     const Duration waited = now - next_key_since_.value();
-    if (!barred_.removes_seats && waited >= volunteers_awaited) {
+    if (!barred_.removes_seats && waited >= volunteers_awaited + 4 * order.stretch()) {
         barred_.removes_seats = true;
         order.set_barred(barred_);
     }
-    if (waited < switch_delay || !have_all_left(order)) {
+    if (waited < switch_delay + 2 * order.stretch() || !have_all_left(order)) {
         return;
     }
     const Membership& view = order.membership();

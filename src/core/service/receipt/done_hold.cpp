@@ -14,7 +14,8 @@ constexpr std::chrono::seconds proof_wait{15};
 constexpr std::chrono::seconds boot_memory{30};
 }  // namespace
 
-void DoneHold::hear(Instant now, NodeId target, const ReceiptSheet& sheet, LogIndex first_live) {
+void DoneHold::hear(Instant now, NodeId target, const ReceiptSheet& sheet, LogIndex first_live,
+                    Duration stretch) {
     if (!may_be_copy(sheet.boot)) {
         return;
     }
@@ -28,11 +29,11 @@ void DoneHold::hear(Instant now, NodeId target, const ReceiptSheet& sheet, LogIn
         until = std::max(until, now + wait);
     };
     if (follows_kept || last.boot != sheet.boot) {
-        hold_through(log_index_max, other_boot_wait);
+        hold_through(log_index_max, other_boot_wait + 2 * stretch);
     }
     if (!is_first && last.boot != sheet.boot && now <= last.at + boot_memory) {
         hold_through(follows_kept || is_kept ? std::min(last.through, sheet.through) : log_index_max,
-                     proof_wait);
+                     proof_wait + 3 * stretch);
     }
     if (!is_kept) {
         last = {sheet.boot, sheet.through, now};

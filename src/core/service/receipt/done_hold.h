@@ -13,7 +13,8 @@ namespace emberline {
 class DoneHold {
 public:
     // A sheet on no entry from `first_live` on may have been kept by the mesh for any time.
-    void hear(Instant now, NodeId target, const ReceiptSheet& sheet, LogIndex first_live);
+    void hear(Instant now, NodeId target, const ReceiptSheet& sheet, LogIndex first_live,
+              Duration stretch = {});
     [[nodiscard]] bool has_heard(NodeId target) const { return last_.contains(target); }
     // False if it counts at once.
     [[nodiscard]] bool hold(NodeId target, LogIndex index);
