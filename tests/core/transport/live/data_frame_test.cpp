@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "core/port/radio.h"
 #include "core/transport/live/filled_buffer.h"
 
 namespace emberline {
@@ -80,6 +81,22 @@ TEST_F(DataFrameTest, ABareFrameKeepsTheRanks) {
     const Report told = ranks_told_beside(mix_of(long_one));
     EXPECT_EQ(told.first_listed(), short_one);
     EXPECT_EQ(told.ranks, frame.report.ranks);
+}
+
+TEST_F(DataFrameTest, ABareFrameThatStartsLateSaysSoAndEndsInItsSlot) {
+    frame.head.delay_steps = 3;
+    frame.report = {.is_bare = true};
+    Combination alone = buffer.alone(origin, FragmentName{short_one}.column());
+    for (alone.symbol.resize(symbol_bytes_max); !frame.fits_bare(alone);) {
+        alone.symbol.pop_back();
+    }
+    BitWriter out;
+    frame.write(out, alone);
+    const std::size_t spare =
+        body_bytes_max(origin, LabelForm::tiny) - out.bytes().size() - alone.symbol.size();
+    EXPECT_GE(static_cast<int>(spare) * byte_air_time, 3 * delay_step);
+    BitReader in{out.bytes()};
+    EXPECT_EQ(read_head(in, true).delay_steps, 3);
 }
 
 TEST_F(DataFrameTest, LessRoomLeavesOnlyTheOldestRanksAndTheRestUnknown) {

@@ -34,6 +34,17 @@ TEST_F(OwnFragmentsTest, OneThatNobodyNamesGoesAgainBeforeNewOnesButNotForEver) 
     EXPECT_EQ(own.take_next(3 * much_later, true).column, second);
 }
 
+TEST_F(OwnFragmentsTest, ABusyCarrierUsesUpNoRepeat) {
+    for (Slot slot = 0; slot < 10; ++slot) {
+        EXPECT_EQ(own.take_next(slot, true, true).column, first);
+        own.on_send_skipped();
+    }
+    EXPECT_EQ(own.take_next(10, true, true).column, first);
+    EXPECT_EQ(own.take_next(11, true, true).column, second);
+    EXPECT_GT(own.next_due(), 12);
+    EXPECT_EQ(own.take_next(own.next_due().value(), true, true).column, first);
+}
+
 TEST_F(OwnFragmentsTest, AChangeOfViewRepeatsTheLastOneUnlessANeighbourHasNamedIt) {
     std::ignore = own.take_next(0, false);
     own.repeat_unheard();
