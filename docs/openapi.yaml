@@ -229,7 +229,7 @@ paths:
       operationId: readEvents
       summary: Up to 256 of the events that this console keeps, in the order in which it heard them
       parameters:
-        - {name: after, in: query, schema: {type: string}, description: "An event's id. If this console lacks it, the list begins with the oldest."}
+        - {name: after, in: query, schema: {type: string}, description: "An event's cursor. If this console lacks it, the list begins with the oldest, so skip the ids that you have had."}
       responses:
         "200":
           description: An event on each line
@@ -237,9 +237,10 @@ paths:
             application/x-ndjson:
               schema:
                 type: object
-                required: [id, node, name, text, age_min_s]
+                required: [id, cursor, node, name, text, age_min_s]
                 properties:
                   id: {type: string, description: The same at every console.}
+                  cursor: {type: string}
                   node: {type: integer}
                   name: {type: string, nullable: true}
                   text: {type: string}

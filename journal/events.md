@@ -21,3 +21,5 @@ Only the last was built. Each row is one run on the reference field (seed 8801),
 
 **A storm doubles the commands' p99, so that aim is missed.** The guess was that the bulletins did it. With bulletins of one frame, at under a third of the pace, p99 was still 3.7 and 7.2 s, and most events had not reached all consoles after 65 s. That was taken back.
 So the cause is likelier the 200 unicasts and their repeats, which was not traced. Untried: holding events on the way so that they share frames, and an acknowledgement from the first hop that puts off the quick repeat.
+
+An outside check found two losses in the first version. A reader resumed after an event's id, and skipped others if the console lost that event and heard it again later; each place in the list now has a cursor of its own. And a power cut ended a bulletin for good; consoles now tell such events again.

@@ -136,7 +136,7 @@ public:
     // This node raised it, and no console is known to have it yet.
     [[nodiscard]] bool is_event_waiting(EventId id) const;
     // At a console, in the order in which they came. If `after` is among them, only the later ones.
-    [[nodiscard]] std::vector<UnitEvent> events(Instant now, std::optional<EventId> after = {}) const;
+    [[nodiscard]] std::vector<HeardEvent> events(Instant now, std::optional<EventCursor> after = {}) const;
     [[nodiscard]] bool awaits_census() const;
     // At a console: those on its roster, in its log or in a census, rising.
     [[nodiscard]] std::vector<NodeId> units() const;

@@ -1,6 +1,6 @@
 """A sensor's event reaches the consoles."""
 
-from live_mesh import eventually
+from live_mesh import PATIENCE_S, eventually
 
 
 def events_at(console, **options):
@@ -9,13 +9,13 @@ def events_at(console, **options):
 
 def test_an_event_reaches_each_console_and_outlasts_its_restart(mesh):
     sensor = mesh.relays[-1]
-    first = sensor.call("POST", "/v1/events", "FIRE 91°C".encode(), wait="true", timeout_s=50).json
+    first = sensor.call("POST", "/v1/events", "FIRE 91°C".encode(), wait="true", timeout_s=PATIENCE_S).json
     assert first["received"]
     for console in mesh.consoles:
         eventually(lambda: events_at(console))
     second = mesh.consoles[0].call("POST", "/v1/events", b"all clear").json
     for console in mesh.consoles:
-        eventually(lambda: events_at(console, after=first["id"]))
+        eventually(lambda: events_at(console, after=events_at(console)[0]["cursor"]))
     mesh.consoles[0].stop()
     mesh.consoles[0].start()
     for console in mesh.consoles:
@@ -33,3 +33,37 @@ def test_unfit_events_and_too_many_are_refused(make_mesh):
     for _ in range(63):
         assert not sensor.call("POST", "/v1/events", b"smoke").json["received"]
     assert sensor.call("POST", "/v1/events", b"smoke").refusal == (429, "queue_full")
+
+
+def texts_at(console, **options):
+    return [event["text"] for event in events_at(console, **options)]
+
+
+def post(unit, text):
+    assert unit.call("POST", "/v1/events", text, wait="true", timeout_s=PATIENCE_S).json["received"]
+
+
+def test_a_power_cut_does_not_keep_an_event_from_the_other_consoles(mesh):
+    mesh.consoles[1].kill()
+    post(mesh.consoles[0], b"FIRE")
+    for node in mesh.nodes:
+        node.kill()
+    for node in mesh.nodes:
+        node.start()
+    assert eventually(lambda: texts_at(mesh.consoles[1])) == ["FIRE"]
+
+
+def test_a_reader_skips_no_event_when_its_last_was_unsaved(make_mesh):
+    mesh = make_mesh(consoles=1, relays=5)
+    mesh.start()
+    [console] = mesh.consoles
+    post(mesh.relays[0], b"first")
+    console.set_disk_full(True)
+    mesh.relays[0].call("POST", "/v1/events", b"smoke")
+    eventually(lambda: "smoke" in texts_at(console))
+    cursor = events_at(console)[-1]["cursor"]
+    console.kill()
+    console.start()
+    post(console, b"FIRE")
+    eventually(lambda: "smoke" in texts_at(console))
+    assert "FIRE" in texts_at(console, after=cursor)

@@ -23,10 +23,10 @@ void EventFeed::poll(boost::asio::io_context& loop) {
 }
 
 void EventFeed::publish(std::string_view line) {
-    if (const auto event = nlohmann::json::parse(line, nullptr, false); event.contains("id")) {
-        published_ = event.value("id", "");
+    if (const auto event = nlohmann::json::parse(line, nullptr, false); event.contains("cursor")) {
+        published_ = event.value("cursor", "");
         mqtt_.publish(plan_.topics["events"], line, MqttClient::Retain::no,
-                      [this, id = published_] { taken_ = id; });
+                      [this, cursor = published_] { taken_ = cursor; });
     }
 }
 

@@ -7,7 +7,7 @@ namespace emberline {
 
 class EventFeed {
 public:
-    // `taken` is the id of the last event that the broker took. It outlasts a session.
+    // `taken` is the cursor of the last event that the broker took. It outlasts a session.
     EventFeed(const BridgePlan& plan, MqttClient& mqtt, std::string& taken)
         : plan_(plan), mqtt_(mqtt), taken_(taken), published_(taken) {}
 

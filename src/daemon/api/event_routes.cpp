@@ -66,20 +66,21 @@ void EventRoutes::answer(const SenderPointer& sender, EventId id) {
 
 void EventRoutes::read(const HttpRequest& request, const ExchangePointer& exchange) {
     const std::optional<std::string> after = QueryOptions{request, {"after"}}.text("after");
-    const std::optional<EventId> last = after ? from_hex_name<EventId>(*after) : std::nullopt;
+    const std::optional<EventCursor> last = after ? from_hex_name<EventCursor>(*after) : std::nullopt;
     if (after && !last) {
-        throw InputError(fmt::format("after is an event's id, and not {}", in_quotes(*after)));
+        throw InputError(fmt::format("after is an event's cursor, and not {}", in_quotes(*after)));
     }
     if (host_.config().role != Role::console) {
         exchange->reply(error_response(HttpStatus::conflict, "not_a_console", "only a console hears events"));
         return;
     }
     host_.soon([exchange, last, pace = Pace{host_.config().radio}](Node& node, Instant now) {
-        std::vector<UnitEvent> events = node.events(now, last);
+        std::vector<HeardEvent> events = node.events(now, last);
         events.resize(std::min(events.size(), events_at_once_max));
         std::string lines;
-        for (const UnitEvent& event : events) {
+        for (const HeardEvent& event : events) {
             lines += to_line({{"id", hex_name(event.id)},
+                              {"cursor", hex_name(event.cursor)},
                               {"node", event.unit},
                               {"name", text_or_null(node.roster().directory().label_of(event.unit).name)},
                               {"text", printable(event.text)},

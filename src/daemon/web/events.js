@@ -19,7 +19,7 @@ export async function refreshEvents(status) {
   if (source !== `${status.mesh} ${status.node}`) {
     [source, events] = [`${status.mesh} ${status.node}`, []];
   }
-  const lines = status.role === "console" ? await call(`v1/events${events.length > 0 ? `?after=${events.at(-1).id}` : ""}`) : [];
+  const lines = status.role === "console" ? await call(`v1/events${events.length > 0 ? `?after=${events.at(-1).cursor}` : ""}`) : [];
   const ids = new Set(lines.map(({ id }) => id));
   events = [...events.filter(({ id }) => !ids.has(id)), ...lines.map((line) => ({ ...line, at: Date.now() }))].slice(-KEPT_MAX);
 }

@@ -16,6 +16,13 @@ struct UnitEvent {
     [[nodiscard]] bool is(const UnitEvent& other) const { return unit == other.unit && id == other.id; }
 };
 
+// Names an event's place in one console's list. It is drawn anew if that console loses the event and hears it
+// again, so a reader never skips those that came between.
+enum class EventCursor : std::uint64_t {};
+struct HeardEvent : UnitEvent {
+    EventCursor cursor{};
+};
+
 // An event at one node, which goes on counting its age.
 struct HeldEvent {
     UnitEvent event;

@@ -23,6 +23,8 @@ constexpr Duration air_burst = 3s;
 constexpr Duration lot_max = 2s;  // so that one console's bulletin reaches the others that waited
 constexpr Stamp bulletin_life = 2min / stamp_tick;
 constexpr Duration retiring_gap = 5s;
+constexpr Duration spreading_time = 110s;  // on this node's own clock, since mesh time can step
+constexpr Duration retelling_wait = 10s;   // in which a bulletin that still stands comes
 // The pace allows about 160 in a bulletin's life.
 constexpr std::size_t bulletins_max = 512;
 
@@ -34,6 +36,11 @@ Events::Events(Host host, const Records& records, Seed seed, Instant now)
       own_("event/own/", records, host_.writes, now),
       heard_("event/heard/", records, host_.writes, now),
       air_paid_until_(now - air_burst) {
+    // A power cut may have ended their bulletins.
+    const Instant due = now + random_.between(retelling_wait, 2 * retelling_wait);
+    for (SavedEvents::Item& item : heard_.items() | std::views::values) {
+        item.due = item.is_spread ? std::nullopt : std::optional{due};
+    }
     plan(now);
 }
 
@@ -81,7 +88,7 @@ void Events::hear(Instant now, const TargetReceipt& sealed) {
 // A unit that repeats one after its bulletin has gone has missed that.
 void Events::take(Instant now, const UnitEvent& event) {
     SavedEvents::Item& item = keep(now, event);
-    if (!item.due && (!item.told || now > *item.told + bulletin_life * stamp_tick)) {
+    if (!item.bulletin) {
         item.due = now;
     }
 }
@@ -93,7 +100,7 @@ SavedEvents::Item& Events::keep(Instant now, const UnitEvent& event) {
     if (heard_.items().size() >= kept_events_max) {
         heard_.erase(heard_.items().begin());
     }
-    return heard_.add(now, event);
+    return heard_.add(now, event, EventCursor{random_.next()});
 }
 
 void Events::hear(Instant now, const Notice& bulletin) {
@@ -121,7 +128,8 @@ void Events::hear(Instant now, const Notice& bulletin) {
             if (is_console) {
                 SavedEvents::Item& item = keep(now, event);
                 item.due.reset();
-                item.told = now;
+                item.told = item.bulletin ? item.told : now;
+                item.bulletin = bulletin.key;
             }
         }
     }
@@ -134,7 +142,7 @@ void Events::post_bulletin(Instant now) {
     std::vector<UnitEvent> events;
     BitWriter list;
     for (const SavedEvents::Item& item : heard_.items() | std::views::values) {
-        if (item.due && host_.writes.is_durable(item.write)) {
+        if (is_due(now, item.due) && host_.writes.is_durable(item.write)) {
             write_event(list, item.at(now));
             if (list.bytes().size() + rest_bytes_max > usual_notice_bytes_max) {
                 break;
@@ -159,6 +167,17 @@ void Events::retire_bulletins(Instant now) {
         }
         return is_old;
     });
+    for (auto& [number, item] : heard_.items()) {
+        if (!item.bulletin || bulletins_.contains(*item.bulletin)) {
+            continue;
+        }
+        item.bulletin.reset();
+        if (!item.is_spread && now < item.told + spreading_time) {
+            item.due = now;
+        } else if (!std::exchange(item.is_spread, true)) {
+            heard_.save(number, item);
+        }
+    }
 }
 
 void Events::on_timer(Instant now) {
@@ -185,8 +204,10 @@ void Events::plan(Instant now) {
          own_.items() | std::views::values | std::views::take(events_under_way_max)) {
         deadline_ = earliest({deadline_, item.due.value_or(now + disk_gap)});
     }
-    if (std::ranges::any_of(heard_.items(), [](const auto& item) { return item.second.due.has_value(); })) {
-        deadline_ = earliest({deadline_, std::max(air_paid_until_ + lot_, now + disk_gap)});
+    for (const SavedEvents::Item& item : heard_.items() | std::views::values) {
+        if (item.due) {
+            deadline_ = earliest({deadline_, std::max({*item.due, air_paid_until_ + lot_, now + disk_gap})});
+        }
     }
 }
 
@@ -194,11 +215,11 @@ bool Events::is_waiting(EventId id) const {
     return std::ranges::any_of(own_.items(), [id](const auto& item) { return item.second.event.id == id; });
 }
 
-std::vector<UnitEvent> Events::heard(Instant now, std::optional<EventId> after) const {
-    std::vector<UnitEvent> events;
-    for (auto item = heard_.items().rbegin(); item != heard_.items().rend() && item->second.event.id != after;
+std::vector<HeardEvent> Events::heard(Instant now, std::optional<EventCursor> after) const {
+    std::vector<HeardEvent> events;
+    for (auto item = heard_.items().rbegin(); item != heard_.items().rend() && item->second.cursor != after;
          ++item) {
-        events.push_back(item->second.at(now));
+        events.push_back({item->second.at(now), item->second.cursor});
     }
     std::ranges::reverse(events);
     return events;

@@ -33,7 +33,7 @@ public:
 
     [[nodiscard]] bool is_waiting(EventId id) const;
     // At a console, in the order in which they came. If `after` is among them, only the later ones.
-    [[nodiscard]] std::vector<UnitEvent> heard(Instant now, std::optional<EventId> after) const;
+    [[nodiscard]] std::vector<HeardEvent> heard(Instant now, std::optional<EventCursor> after) const;
 
 private:
     void send_due(Instant now);

@@ -4,7 +4,8 @@ namespace emberline {
 
 namespace {
 constexpr std::uint64_t number_max = std::uint64_t{1} << 48U;
-}
+constexpr unsigned cursor_bits = 8 * sizeof(EventCursor);
+}  // namespace
 
 SavedEvents::SavedEvents(std::string prefix, const Records& records, WriteQueue& writes, Instant now)
     : prefix_(std::move(prefix)), writes_(writes) {
@@ -12,19 +13,26 @@ SavedEvents::SavedEvents(std::string prefix, const Records& records, WriteQueue&
          record != records.end() && record->first.starts_with(prefix_); ++record) {
         BitReader in{record->second};
         const std::uint64_t number = in.number_up_to(number_max);
-        if (UnitEvent event = read_event(in); in.ok()) {
-            items_[number] = {{std::move(event), now}};
+        if (Item item{{read_event(in), now}, EventCursor{in.bits(cursor_bits)}, in.flag()}; in.ok()) {
+            items_[number] = std::move(item);
         }
     }
 }
 
-SavedEvents::Item& SavedEvents::add(Instant now, const UnitEvent& event) {
+SavedEvents::Item& SavedEvents::add(Instant now, const UnitEvent& event, EventCursor cursor) {
     const std::uint64_t number = items_.empty() ? 0 : items_.rbegin()->first + 1;
+    Item& item = items_[number] = {{event, now}, cursor};
+    item.write = save(number, item);
+    return item;
+}
+
+WriteId SavedEvents::save(std::uint64_t number, const Item& item) {
     BitWriter out;
     out.number(number);
-    write_event(out, event);
-    return items_[number] = {{event, now},
-                             writes_.put(prefix_ + std::to_string(number), std::move(out).take())};
+    write_event(out, item.event);
+    out.bits(static_cast<std::uint64_t>(item.cursor), cursor_bits);
+    out.flag(item.is_spread);
+    return writes_.put(prefix_ + std::to_string(number), std::move(out).take());
 }
 
 void SavedEvents::erase(Items::iterator item) {

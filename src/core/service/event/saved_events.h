@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/disk/write_queue.h"
+#include "core/replica/gossip_store.h"
 #include "core/service/event/event.h"
 
 namespace emberline {
@@ -9,16 +10,21 @@ namespace emberline {
 class SavedEvents {
 public:
     struct Item : HeldEvent {
+        EventCursor cursor{};
+        bool is_spread = false;  // a bulletin has named it for long enough
+        // The rest is not saved.
         WriteId write = 0;
-        std::optional<Instant> due;   // to be sent
-        std::optional<Instant> told;  // in a bulletin
+        std::optional<Instant> due;  // to be sent
         std::size_t tries = 0;
+        std::optional<NoticeKey> bulletin;  // that names it, and stands
+        Instant told{};                     // when that came
     };
     using Items = std::map<std::uint64_t, Item>;  // oldest first
 
     SavedEvents(std::string prefix, const Records& records, WriteQueue& writes, Instant now);
 
-    Item& add(Instant now, const UnitEvent& event);
+    Item& add(Instant now, const UnitEvent& event, EventCursor cursor = {});
+    WriteId save(std::uint64_t number, const Item& item);
     void erase(Items::iterator item);
     [[nodiscard]] Items::iterator find(const UnitEvent& event);
     [[nodiscard]] Items& items() { return items_; }
