@@ -34,7 +34,7 @@ void Absences::update(Timers& timers, Stamp mesh_time) {
             std::max(timeline.watermarks().sources[source_index].clock, timeline.proven(source_index));
         return common_.view().has_source(source_index) && clock < std::min(since, timeline.newest_work());
     };
-    likely_ = sure_ = doubtful_ = 0;
+    reported_ = likely_ = sure_ = doubtful_ = 0;
     for (const auto& [source_index, absence] : common_.view_change.absences()) {
         if (absence.is_denied || !is_silent_since(source_index, absence.since) ||
             (mesh_time > absence.since + (report_life + common_.stretch()) / stamp_tick &&
@@ -51,7 +51,11 @@ void Absences::update(Timers& timers, Stamp mesh_time) {
             silent |= is_silent_since(other, absence.since - silence_before_report) ? bit(other) : 0;
         }
         const bool is_alone = absence.distance == 0 && std::popcount(silent) < many_sources;
-        doubtful_ |= bit(source_index) | (is_alone ? 0 : silent);
+        reported_ |= bit(source_index);
+        doubtful_ |= is_alone ? 0 : silent;
+    }
+    for (const auto& [source_index, absence] : common_.view_change.absences()) {
+        doubtful_ &= absence.is_denied ? ~bit(source_index) : doubtful_;
     }
 }
 

@@ -13,16 +13,18 @@ public:
 
     void update(Timers& timers, Stamp mesh_time);
 
+    [[nodiscard]] SourceSet reported() const { return reported_; }
     // Reason enough to end the view, which by itself drops nobody.
     [[nodiscard]] SourceSet likely() const { return likely_; }
     // Reason enough to drop them.
     [[nodiscard]] SourceSet sure() const { return sure_; }
-    // The reported sources, and those that may have been lost with them.
+    // The sources that may have been lost together with a reported one.
     [[nodiscard]] SourceSet doubtful() const { return doubtful_; }
 
 private:
     const Common& common_;
     std::map<SourceIndex, Instant> reported_at_;
+    SourceSet reported_ = 0;
     SourceSet likely_ = 0;
     SourceSet sure_ = 0;
     SourceSet doubtful_ = 0;

@@ -18,6 +18,7 @@ constexpr unsigned live_rival_bids = 2;
 constexpr Duration withdrawal_time = 5s;
 // A region refills five minutes of the usual load in this.
 constexpr Duration refill_awaited = 40s;
+constexpr Stamp lag_max = 2s / stamp_tick;
 
 Duration delay(const std::array<Duration, 5>& delays, std::uint64_t times) {
     return delays[std::min<std::size_t>(times, delays.size() - 1)];
@@ -119,8 +120,12 @@ void Applicant::ask(Timers& timers, const OrderQueue& queue) {
         common_.records.is_failing()) {
         return;
     }
-    if (dropped_ && !queue.has_urgent() &&
-        !timers.reached(std::min(common_.refill_until, *dropped_ + refill_awaited))) {
+    // The clock of a console that lags gets out slowly, and all would wait for it.
+    const Watermarks& watermarks = common_.timeline.watermarks();
+    const bool lags = watermarks.stable - watermarks.commit_point.through > lag_max &&
+                      !common_.view_change.is_view_frozen();
+    const Instant ready_at = lags ? Instant::max() : common_.refill_until;
+    if (dropped_ && !queue.has_urgent() && !timers.reached(std::min(ready_at, *dropped_ + refill_awaited))) {
         return;
     }
     dropped_.reset();

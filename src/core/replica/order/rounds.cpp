@@ -159,11 +159,14 @@ std::optional<Decision> Rounds::choose_decision(Ballot ballot, bool rests_on_dis
     if (const auto& plan = timeline.first_plan(); plan && plan->stamp <= cut.through) {
         return timeline.planned_end();
     }
+    // A cut may leave no witness for some of its consoles. By now they have been silent for seconds.
+    const SourceSet cut_off_too = absences_.sure() != 0 ? absences_.doubtful() & lag_.suspects() : 0;
     Decision decision =
         rests_on_disks && !common_.view().sources.empty()
             ? timeline.end_at_proofs(change_after_testimony(common_.view_change))
             : timeline.end_past_dropped(
-                  cut.through, next_change(common_.view_change, source_indexes_to_drop(), lag_.suspects()));
+                  cut.through,
+                  next_change(common_.view_change, source_indexes_to_drop() | cut_off_too, lag_.suspects()));
     // A wiped node is in view 0 too, and what it founds must not outrank the mesh that it has not heard.
     decision.goes_on = common_.view_change.go_on() && common_.view().number > 0;
     return decision;
@@ -189,7 +192,8 @@ void Rounds::lead(Timers& timers, Ballot ballot) {
     const bool in_doubt =
         ((absences_.likely() != 0 ? absences_.doubtful() : lag_.unusually_silent(timers.now())) &
          ~source_indexes_to_drop()) != 0;
-    if (in_doubt && !doubt_.lasted(timers, true, doubt_time)) {
+    if ((in_doubt && !doubt_.lasted(timers, true, doubt_time)) ||
+        (absences_.reported() & ~source_indexes_to_drop()) != 0) {
         return;
     }
     if (std::optional<Decision> decision = choose_decision(ballot, quorum.rests_on_disks())) {

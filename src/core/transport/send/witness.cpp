@@ -21,14 +21,15 @@ constexpr Slot false_alarm_memory = 8s / stamp_tick;
 constexpr Slot post_caution = 4 * cycle_slots;
 // A console says hello more often, so it has driven out of range.
 constexpr Duration in_range_time = 10s;
-// In frames. From further off, another way is likelier than a cut.
-constexpr unsigned distance_max = 8;
+constexpr unsigned steps_per_frame = 4;
+// From further off, another way is likelier than a cut.
+constexpr unsigned distance_max = 9 * steps_per_frame;
 // So many frames of nearer forwarders must have failed to come.
 constexpr std::uint64_t missed_frames_min = 10;
 constexpr Stamp clock_lead_min = 16;
 
 constexpr unsigned source_index_order = 3;
-constexpr unsigned distance_bits = 4;
+constexpr unsigned distance_bits = 6;
 constexpr unsigned age_order = 5;
 
 constexpr int console_answers = 3;
@@ -54,16 +55,21 @@ void Witness::follow_view() {
     watches_.resize(order_.membership().source_indexes.size());
 }
 
+const Neighbour* Witness::console_in_range(SourceIndex source_index) const {
+    const Neighbour* const console = neighbours_.find(console_at(source_index));
+    return console != nullptr && tended_ - console->heard < in_range_time ? console : nullptr;
+}
+
 unsigned Witness::distance_to(SourceIndex source_index) const {
-    const NodeId console = console_at(source_index);
-    if (console == neighbours_.self() || neighbours_.find(console) != nullptr) {
+    if (console_at(source_index) == neighbours_.self() || console_in_range(source_index) != nullptr) {
         return 0;
     }
-    return std::clamp(static_cast<unsigned>(routes_.distance_to_console(source_index)), 1U, distance_max + 1);
+    return std::clamp(static_cast<unsigned>(steps_per_frame * routes_.distance_to_console(source_index)), 1U,
+                      distance_max + 1);
 }
 
 bool Witness::is_at_post(SourceIndex source_index) const {
-    const Neighbour* const console = neighbours_.find(console_at(source_index));
+    const Neighbour* const console = console_in_range(source_index);
     const auto is_source = [&](const Link& link) {
         return order_.membership().source_index_of(link.from).has_value();
     };
@@ -78,7 +84,7 @@ Slot Witness::caution(Slot slot, SourceIndex source_index) const {
 }
 
 void Witness::gather_signs(Instant now, Slot slot, SourceIndex source_index) {
-    const Neighbour* const console = neighbours_.find(console_at(source_index));
+    const Neighbour* const console = console_in_range(source_index);
     const Instant heard =
         console != nullptr ? console->heard : routes_.trail_to(source_index).heard.value_or(now);
     Inquiry& inquiry = watches_[source_index].inquiry;
@@ -86,17 +92,19 @@ void Witness::gather_signs(Instant now, Slot slot, SourceIndex source_index) {
     inquiry.note_sign(std::min(slot, order_.watermarks().sources[source_index].clock));
 }
 
-bool Witness::is_silence_telling(Instant now, SourceIndex source_index) const {
+bool Witness::is_silence_telling(SourceIndex source_index) const {
     // A follower may not hear the challenges.
-    if (const Neighbour* const console = neighbours_.find(console_at(source_index))) {
-        return console->hello && !console->is_follower() && now - console->heard < in_range_time;
+    if (const Neighbour* const console = console_in_range(source_index)) {
+        return console->hello && !console->is_follower();
     }
     // A node that lacks most clocks is on the wrong side of the cut itself.
     const auto& sources = order_.watermarks().sources;
     const auto is_ahead = [&](const Watermark& other) {
         return other.clock > sources[source_index].clock + clock_lead_min;
     };
-    return !neighbours_.is_mobile() && 2 * std::ranges::count_if(sources, is_ahead) >= std::ssize(sources) &&
+    return !neighbours_.is_mobile() &&
+           (live_.is_in_collections() ||
+            2 * std::ranges::count_if(sources, is_ahead) >= std::ssize(sources)) &&
            routes_.trail_to(source_index).frames_missed >= missed_frames_min;
 }
 
@@ -113,7 +121,7 @@ void Witness::suspect(Instant now, Slot slot, SourceIndex source_index, Slot pat
         return;
     }
     gather_signs(now, slot, source_index);
-    if (is_silent() && is_silence_telling(now, source_index)) {
+    if (is_silent() && is_silence_telling(source_index)) {
         inquiry.open(slot);
         busy_until_ = inquiry.is_open() ? slot + cycle_slots : busy_until_;
     }
@@ -121,14 +129,17 @@ void Witness::suspect(Instant now, Slot slot, SourceIndex source_index, Slot pat
 
 void Witness::tend(Instant now, Slot slot, bool may_judge) {
     follow_view();
+    tended_ = now;
     may_judge_ = may_judge && (!neighbours_.is_mobile() || neighbours_.mobile_count() < post_neighbours_min);
-    const bool clocks_ride = may_judge && !live_.is_in_collections() && order_.backlog() > 0;
+    const bool waits = may_judge && order_.backlog() > 0;
     for (SourceIndex index = 0; index < watches_.size(); ++index) {
         std::optional<Slot>& since = watches_[index].awaited_since;
         const bool is_awaited =
-            clocks_ride && live_.buffer().newest_stamp() > order_.watermarks().sources[index].clock;
+            waits && live_.buffer().newest_stamp() > order_.watermarks().sources[index].clock;
         since = is_awaited ? std::optional{since.value_or(slot)} : std::nullopt;
-        if (since && slot >= *since + awaited_time_min) {
+        // Between collections a console is silent, but the forwarders on the way to it are not.
+        if (since && slot >= *since + awaited_time_min &&
+            (!live_.is_in_collections() || (distance_to(index) > 0))) {
             suspect(now, slot, index, riding_patience);
         }
     }
@@ -165,8 +176,9 @@ void Witness::pursue(Instant now, Slot slot, SourceIndex source_index) {
     if (distance == 0 ? watch.inquiry.is_seconded()
                       : neighbours_.count_heard_since(now - (slot - *since) * stamp_tick) > 1) {
         // A denial is as slow to leave a post as to come from further off.
-        order_.report_absence(source_index, *since,
-                              is_at_post(source_index) ? std::max(distance, 1U) : distance);
+        order_.report_absence(
+            source_index, *since,
+            std::max((distance + steps_per_frame - 1) / steps_per_frame, is_at_post(source_index) ? 1U : 0U));
     }
 }
 
@@ -176,8 +188,10 @@ void Witness::hear_challenge(Instant now, const Origin& origin, SourceIndex sour
     const bool is_own = console_at(source_index) == neighbours_.self();
     gather_signs(now, origin.slot, source_index);
     const bool vouches = is_own || (ours == 0 && watch.inquiry.is_fresh(origin.slot));
-    const bool leads_on =
-        ours < theirs || (ours == theirs && ours > 0 && routes_.trail_to(source_index).frames_missed == 0);
+    // One that is about as near may stand at the same rim.
+    const Routes::Trail trail = routes_.trail_to(source_index);
+    const bool leads_on = theirs > 0 && (ours + 1 < theirs || (ours <= theirs + 1 && trail.heard &&
+                                                               trail.frames_missed < missed_frames_min / 2));
     if (vouches || leads_on) {
         watch.answers_owed = is_own ? console_answers : 1;
         watch.challenged_at = origin.slot;

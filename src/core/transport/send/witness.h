@@ -42,13 +42,14 @@ private:
     [[nodiscard]] NodeId console_at(SourceIndex source_index) const {
         return order_.membership().source_indexes[source_index];
     }
-    // In frames, and 0 at the console or beside it.
+    [[nodiscard]] const Neighbour* console_in_range(SourceIndex source_index) const;
+    // In quarters of a frame, and 0 at the console or beside it.
     [[nodiscard]] unsigned distance_to(SourceIndex source_index) const;
     [[nodiscard]] bool is_at_post(SourceIndex source_index) const;
     // On top of the usual patience.
     [[nodiscard]] Slot caution(Slot slot, SourceIndex source_index) const;
     void gather_signs(Instant now, Slot slot, SourceIndex source_index);
-    [[nodiscard]] bool is_silence_telling(Instant now, SourceIndex source_index) const;
+    [[nodiscard]] bool is_silence_telling(SourceIndex source_index) const;
     void suspect(Instant now, Slot slot, SourceIndex source_index, Slot patience);
     void pursue(Instant now, Slot slot, SourceIndex source_index);
     void hear_challenge(Instant now, const Origin& origin, SourceIndex source_index, unsigned theirs);
@@ -60,6 +61,7 @@ private:
     const Live& live_;
     const Routes& routes_;
     Random random_;
+    Instant tended_;
     bool may_judge_ = false;
     Slot busy_until_ = 0;  // it looks at every slot until then
     Slot cautious_until_ = 0;

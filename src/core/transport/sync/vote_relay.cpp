@@ -18,7 +18,9 @@ constexpr float levels_per_frame = 4;
 constexpr double full_hop_levels = 6;
 constexpr unsigned hop_levels_min = 3;
 constexpr double eagerness_max = 0.7;
-constexpr int tries_max = 3;
+constexpr int tries_max = 4;
+// The last are kept for the node's own slots, since in busy air a borrowed one mostly collides.
+constexpr int own_slot_tries = 2;
 constexpr int first_tries = 8;  // nobody else has it yet
 constexpr Duration retry_gap = 40ms;
 constexpr Duration lifetime = 1s;
@@ -71,7 +73,8 @@ std::vector<Notice> VoteRelay::hear(Instant now, BitReader& in) {
             // Two that are as near must not each leave it to the other.
             vote.tries = theirs < *ours || vote.tries == tries_max ? 0 : vote.tries;
         } else if (*ours == 0) {
-            vote.tries = 1;  // as an acknowledgement
+            vote.is_acknowledgement = true;
+            vote.tries = 1;
             vote.due = now;
             vote.eagerness = 1;
             arrived.push_back(std::move(notice));
@@ -88,10 +91,16 @@ bool VoteRelay::is_busy(Instant now) const {
     return std::ranges::any_of(votes_, [&](const auto& item) { return item.second.is_open(now); });
 }
 
+bool VoteRelay::is_due(Instant now) const {
+    return std::ranges::any_of(votes_, [&](const auto& item) { return item.second.is_due(now); });
+}
+
 double VoteRelay::eagerness(Instant now) const {
     double most = 0;
     for (const auto& [id, vote] : votes_) {
-        most = vote.is_due(now) ? std::max(most, vote.eagerness) : most;
+        most = vote.is_due(now) && (vote.is_acknowledgement || vote.tries > own_slot_tries)
+                   ? std::max(most, vote.eagerness)
+                   : most;
     }
     return most;
 }

@@ -93,6 +93,23 @@ TEST(Admission, ASlowFieldIsHeldBackByItsLatenessButALightLoadIsNot) {
     EXPECT_GT(light.total(), 30);
 }
 
+TEST(Admission, TheWaitForADroppedConsoleShowsNoQueueButALagAfterItDoes) {
+    constexpr Slot dropped = 10'000;
+    const Admission::Progress stalled{
+        .backlog = 100, .commit_point_age = 8s, .lateness = 6s, .waited = 8s, .intake = 30};
+    Admission admission{Instant{}};
+    admission.note_progress(dropped, stalled);
+    EXPECT_GT(admission.worst_backlog(dropped), 300);
+
+    admission.forgive_stall(dropped);
+    admission.note_progress(dropped, stalled);
+    EXPECT_EQ(admission.worst_backlog(dropped), 100);
+
+    constexpr Slot later = dropped + 5s / stamp_tick;
+    admission.note_progress(later, stalled);
+    EXPECT_GT(admission.worst_backlog(later), 300);
+}
+
 TEST(Admission, ALongFieldInWhichNobodyIsLateGetsTheFullPace) {
     const Consoles strip{{greedy},
                          {.backlog = 135, .commit_point_age = 4500ms, .lateness = 1s, .intake = 30}};
