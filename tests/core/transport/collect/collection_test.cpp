@@ -5,6 +5,7 @@
 #include "core/transport/collect/hub.h"
 #include "core/transport/collect/routed.h"
 #include "core/transport/live/filled_buffer.h"
+#include "core/transport/mac/reserved_slots.h"
 
 namespace emberline {
 namespace {
@@ -248,6 +249,41 @@ TEST_F(ConsoleStory, ACallSendsAllTheClocksThatItHasStraightToTheHub) {
     clocks.overhear(ClockUnicast{{{2, {stamp + 7, 1}}}});
     clocks.take(CallUnicast{0, stamp + 7}, slot);
     EXPECT_EQ(load_of(run_until(stamp + 40), hub_target).clocks.size(), 2U);
+}
+
+// This console stands among a post's worth of others.
+class PostStory : public ConsoleStory {
+public:
+    PostStory() {
+        for (int other = 1; other <= post_neighbours_min; ++other) {
+            here.meet(static_cast<NodeId>(200 + other), {}, {}, true);
+        }
+        meet();
+    }
+};
+
+TEST_F(PostStory, ItsFirstConsoleWaitsForAllTheOthersEvenInItsFirstCollection) {
+    run_until(start);
+    clocks.take(ClockUnicast{{{2, {start, 1}}}});
+    EXPECT_TRUE(run_until(start + 12).empty());
+    clocks.take(ClockUnicast{{{1, {start, 0}}}});
+    EXPECT_EQ(load_of(run_until(start + 13), hub_target).clocks.size(), 3U);
+}
+
+TEST_F(PostStory, ItsFirstConsoleDoesNotWaitLongForADeadOne) {
+    EXPECT_EQ(load_of(run_until(start + 40), hub_target).clocks.size(), 1U);
+}
+
+TEST_F(PostStory, AnotherConsolesCarrierIsNoAcknowledgement) {
+    unicasts.start(parent, ClockUnicast{{{0, {start, 0}}}}, start);
+    const Duration late = unicasts.take_turn(start).value().delay_steps * delay_step;
+    unicasts.note_air_time(air_time(40));
+    unicasts.hear_noise(start + 1, late, air_time(40));
+    EXPECT_TRUE(unicasts.next_slot());
+
+    const ClockUnicast all{{{0, {start, 0}}, {1, {start, 0}}}};
+    std::ignore = unicasts.hear({{9, hub_target}, 50, {NodeId{2}}, all}, start + 2, false);
+    EXPECT_FALSE(unicasts.next_slot()) << "its clock has left for the hub";
 }
 
 class HubStory : public CollectionStory {

@@ -127,6 +127,7 @@ TEST(Routes, AConsoleHandsItsClockOnlyToOneThatIsNearItAndNearerTheHub) {
     EXPECT_EQ(parent_given({4, 8}), (Target{1, true}));
     EXPECT_EQ(parent_given({4, 20}), Target{0});
     EXPECT_EQ(parent_given({20, 8}), Target{0});
+    EXPECT_EQ(parent_given({8, 10}), Target{0}) << "it is nearer, but too far out of the way";
 }
 
 }  // namespace
