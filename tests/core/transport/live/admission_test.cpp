@@ -208,5 +208,23 @@ TEST(Admission, AConsoleThatHearsNothingStopsStampingUntilItDoes) {
     EXPECT_TRUE(console.admit(start_of(2 * later), 2 * later, 0));
 }
 
+TEST(Admission, ConsolesThatStartTogetherGatherSpeed) {
+    Admission console{start_of(0)};
+    console.note_watermarks(start_of(0), std::vector<Watermark>(12));
+    Slot slot = 20s / stamp_tick;
+    console.start_together(start_of(slot));
+    const auto stamps_in = [&](Duration time) {
+        int stamps = 0;
+        for (const Slot end = slot + time / stamp_tick; slot < end; ++slot) {
+            stamps += console.admit(start_of(slot), slot, 0) ? 1 : 0;
+        }
+        return stamps;
+    };
+    EXPECT_EQ(stamps_in(100ms), 1);
+    EXPECT_LE(stamps_in(900ms), 2);
+    stamps_in(3s);
+    EXPECT_GE(stamps_in(1s), 30);
+}
+
 }  // namespace
 }  // namespace emberline
