@@ -96,6 +96,14 @@ TEST_F(ErrandsTest, ALateStartersOwnGapComesBeforeANeighboursHistory) {
     EXPECT_EQ(errands.first_gap(), missed_in_handover);
 }
 
+TEST_F(ErrandsTest, OneForANeighbourThatHearsFewStartsAtOnce) {
+    const Wants wants{.range = {1991, 2000}, .blocks = {{.deficit = 1}}};
+    errands.hear_wants(now, NodeId{9}, wants);
+    EXPECT_EQ(errands.first_gap(), own);
+    errands.hear_wants(now, NodeId{9}, wants, true);
+    EXPECT_EQ(errands.first_gap(), wants.range);
+}
+
 TEST_F(ErrandsTest, AHaltedNodeRunsNone) {
     relay.log->halt_for(NodeId{8}, 2000);
     gate_asks_for({1991, 2000}, 5s);
