@@ -56,5 +56,12 @@ TEST_F(HealedRegion, ItsConsoleSendsAnUrgentCommandMeanwhile) {
     EXPECT_LT(mesh.delivered_count(truck), missed);
 }
 
+TEST_F(HealedRegion, AndOneThatWouldExpire) {
+    mesh.heal();
+    const Mesh::Label command = mesh.submit(truck, Submission{.payload = Bytes(20, 'e'), .expiry = 8s});
+    EXPECT_TRUE(mesh.run_until([&] { return is_accepted(command); }, 10s));
+    EXPECT_LT(mesh.delivered_count(truck), missed);
+}
+
 }  // namespace
 }  // namespace emberline

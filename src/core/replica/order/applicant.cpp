@@ -19,6 +19,8 @@ constexpr Duration withdrawal_time = 5s;
 // A region refills five minutes of the usual load in this.
 constexpr Duration refill_awaited = 40s;
 constexpr Stamp lag_max = 2s / stamp_tick;
+// No command must expire for that wait.
+constexpr Duration admission_time_max = 15s;
 
 Duration delay(const std::array<Duration, 5>& delays, std::uint64_t times) {
     return delays[std::min<std::size_t>(times, delays.size() - 1)];
@@ -125,7 +127,9 @@ void Applicant::ask(Timers& timers, const OrderQueue& queue) {
     const bool lags = watermarks.stable - watermarks.commit_point.through > lag_max &&
                       !common_.view_change.is_view_frozen();
     const Instant ready_at = lags ? Instant::max() : common_.refill_until;
-    if (dropped_ && !queue.has_urgent() && !timers.reached(std::min(ready_at, *dropped_ + refill_awaited))) {
+    if (dropped_ && !queue.has_urgent() &&
+        !timers.reached(std::min({ready_at, *dropped_ + refill_awaited,
+                                  queue.next_expiry().value_or(Instant::max()) - admission_time_max}))) {
         return;
     }
     dropped_.reset();
