@@ -108,6 +108,7 @@ Older topics say *parcel* for message, *piece* for fragment, *mark* for watermar
 | [Congestion: why delivery collapsed, and what keeps it moving](congestion.md) | Slow nodes heard plenty, but little that was new. Each traced cause got a rule. |
 | [Hurrying marks at moderate load](hurrying-marks.md) | Other relays send when their watermarks lead. More airtime buys little. |
 | [Real commands at 5 to 15 a second](moderate-load.md) | Receipts took whole slots, and mixes were too wide. Four small rules take p99 from 4.5 to 3.9 s. |
+| [Borrowed slots](borrowed-slots.md) | A console's first hop made the tail. Consoles may borrow slots in busy air, where unicasts and receipts that do so jam it. |
 | [Ordering at light load: rounds of errands](light-load.md) | Flood first, and then collect clocks by unicast. Ordering first lost. |
 | [Cheaper collections](collections.md) | A flash of short frames, a tree of consoles, and a wait that follows the balance. |
 | [Keeping collections in step](collections-in-step.md) | A fixed beat gained nothing. A collection is within a fifth of its floor, and most targets are missed. |
