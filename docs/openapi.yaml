@@ -649,6 +649,14 @@ components:
             slowdown: {type: integer}
             late_ms: {type: number, nullable: true, description: "How late the neighbours' frames come; negative if early."}
             forwarder: {type: boolean}
+            plan:
+              type: object
+              nullable: true
+              description: The slot plan that this node follows.
+              properties:
+                rate: {type: integer, description: "The short commands a second that the field carries."}
+                narrowest: {type: integer, description: "A node behind the field's narrowest cut."}
+                behind: {type: integer, description: "How many lie behind it."}
             frames_received: {type: integer, format: int64}
             frames_rejected: {type: integer, format: int64}
             frames_foreign: {type: integer, format: int64}

@@ -100,6 +100,11 @@ std::string status_words(const nlohmann::json& status) {
                                counted(orders->at("count"), "order")));
     }
     add("radio", status.at("cut_off") == true ? "cut off" : radio_words(status.at("radio")));
+    if (const auto plan = status.at("radio").value("plan", nlohmann::json{}); !plan.is_null()) {
+        add("capacity", fmt::format("{} commands a second; narrowest before node {}, with {} behind",
+                                    plan.at("rate").dump(), plan.at("narrowest").dump(),
+                                    counted(plan.at("behind"), "node")));
+    }
     for (const auto& link : status.value("links", nlohmann::json::array())) {
         add("IP link", link_words(link));
     }

@@ -93,7 +93,7 @@ TEST(Hello, NoBytesReadAsMoreLinksThanATableHolds) {
 TEST(FrameHead, ACountOfAnySizeComesBackWhole) {
     Random random{Seed{2}};
     for (unsigned bits = 0; bits <= 40; ++bits) {
-        const FrameHead head{static_cast<FrameKind>(bits % 4), bits % (delay_steps_max + 1),
+        const FrameHead head{static_cast<FrameKind>(bits % 5), bits % (delay_steps_max + 1),
                              bits % counter_span, (std::uint64_t{1} << bits) - 1,
                              static_cast<std::uint8_t>(random.next())};
         BitWriter out;

@@ -4,7 +4,8 @@ import re
 
 import pytest
 
-TRANSPORT = ["transport/mac", "transport/live", "transport/collect", "transport/sync", "transport/send"]
+TRANSPORT = ["transport/mac", "transport/plan", "transport/live", "transport/collect", "transport/sync",
+             "transport/send"]
 MUST_NOT_INCLUDE = {
     "link/**/*": ["transport", "service", "health"],
     "replica/**/*": ["service"],

@@ -26,9 +26,10 @@ enum class Topic : std::uint8_t {
     key_page,
     go_on,
     roster,
-    event
+    event,
+    slot_plan
 };
-inline constexpr Topic topic_max = Topic::event;
+inline constexpr Topic topic_max = Topic::slot_plan;
 
 // Such a notice's detail is the number of its view.
 constexpr bool is_of_a_view(Topic topic) {

@@ -13,6 +13,7 @@
 #include "core/replica/log/log_feed.h"
 #include "core/replica/order/order_feed.h"
 #include "core/service/receipt/target_receipt.h"
+#include "core/wire/plan_summary.h"
 
 namespace emberline {
 
@@ -57,6 +58,8 @@ public:
     virtual void send_receipt(NodeId console, const TargetReceipt& receipt) = 0;
 };
 
+class PlanningHost;
+
 // The references outlive the transport.
 struct TransportContext {
     const NodeConfig& config;
@@ -70,9 +73,10 @@ struct TransportContext {
     ByteView kept{};  // valid only while the transport is being made
     std::function<void(Bytes)> keep = [](const Bytes&) {};
     HelloFeed& hellos = HelloFeed::none();
-    Stamp time_at_boot = 0;          // mesh time starts just past it
-    KeyFeed* keys = nullptr;         // null: only the bundle's
-    GatewayFeed* gateway = nullptr;  // null at a node that has no IP links
+    Stamp time_at_boot = 0;            // mesh time starts just past it
+    KeyFeed* keys = nullptr;           // null: only the bundle's
+    GatewayFeed* gateway = nullptr;    // null at a node that has no IP links
+    PlanningHost* planning = nullptr;  // null: this node follows plans, and makes none
 };
 
 // Why a frame was sent: for accounts of airtime only.
@@ -96,6 +100,7 @@ struct TransportStatus {
     bool forwarder = false;
     std::vector<NodeId> late;     // neighbours whose frames keep missing their slots
     std::vector<NodeId> shunned;  // neighbours with another history
+    std::optional<PlanSummary> plan;
 };
 
 struct AirLoad {

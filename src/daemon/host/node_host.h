@@ -10,6 +10,7 @@
 #include "daemon/host/pause_clock.h"
 #include "daemon/host/proof_checker.h"
 #include "daemon/host/submit_times.h"
+#include "daemon/host/threaded_planning.h"
 #include "modem/radio_port.h"
 
 namespace emberline {
@@ -91,6 +92,7 @@ private:
     Store& store_ = folder_.store;
     RadioPort& radio_;
     LinkPort* links_;  // null without IP links
+    ThreadedPlanning planning_;
     Node node_;
     NodeObserver* observer_ = nullptr;
     LogIndex delivered_;

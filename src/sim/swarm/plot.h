@@ -26,11 +26,13 @@ enum class TwistKind : std::uint8_t {
     retire,           // likewise
     swap_unit,        // at once, for one with an enrolment and an empty disk
     named_command,    // to a zone, or to a unit by its name
+    rival_plan,       // of random slots, as if that node had planned
 };
-inline constexpr std::array<std::string_view, 18> twist_names{
-    "blank_twin",      "copied_twin",    "twin_stops",    "damage_entry", "damage_record", "replay",
-    "rich_command",    "sign_off_or_on", "keyed_command", "retry",        "revoke",        "resend_orders",
-    "replace_console", "go_on",          "relabel",       "retire",       "swap_unit",     "named_command"};
+inline constexpr std::array<std::string_view, 19> twist_names{
+    "blank_twin", "copied_twin",   "twin_stops",      "damage_entry",  "damage_record",
+    "replay",     "rich_command",  "sign_off_or_on",  "keyed_command", "retry",
+    "revoke",     "resend_orders", "replace_console", "go_on",         "relabel",
+    "retire",     "swap_unit",     "named_command",   "rival_plan"};
 
 struct Twist {
     TrueTime at{};

@@ -7,6 +7,7 @@
 #include "sim/swarm/ip_links.h"
 #include "sim/swarm/plot.h"
 #include "sim/swarm/revocations.h"
+#include "sim/swarm/rival_plans.h"
 #include "sim/swarm/roster_changes.h"
 
 // The odds and ranges here are a test's workload, not design constants.
@@ -16,9 +17,10 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::array<double, trait_names.size()> trait_odds{0.03, 0.06, 0.2,  0.12, 0.08, 0.25, 0.4,
-                                                            0.15, 0.25, 0.05, 0.1,  0.25, 0.2};
+                                                            0.15, 0.25, 0.05, 0.1,  0.25, 0.2,  0.1};
 // Links change the whole run, so the seeds of known bugs, which are all below this, draw none.
 constexpr std::uint64_t first_linked_seed = 1'000'000'000;
+constexpr std::uint64_t first_planned_seed = 2'000'000'000;  // likewise
 
 std::vector<NodeId> nodes_of(const Scenario& scenario, Role role) {
     std::vector<NodeId> ids;
@@ -274,7 +276,8 @@ void vary_sizes(Random& random, Scenario& scenario) {
 Traits draw_traits(Random& random, std::uint64_t seed) {
     Traits traits;
     for (std::size_t trait = 0; trait < trait_odds.size(); ++trait) {
-        if (static_cast<Trait>(trait) == Trait::ip_links && seed < first_linked_seed) {
+        if ((static_cast<Trait>(trait) == Trait::ip_links && seed < first_linked_seed) ||
+            (static_cast<Trait>(trait) == Trait::rival_plans && seed < first_planned_seed)) {
             continue;
         }
         // Traits that came later draw aside, so that the seeds of known bugs keep their plots.
@@ -327,6 +330,9 @@ void apply_traits(Random& random, Plot& plot) {
     }
     if (plot.traits.has(Trait::roster_changes)) {
         add_roster_changes(random, plot);
+    }
+    if (plot.traits.has(Trait::rival_plans)) {
+        add_rival_plans(random, plot);
     }
     std::ranges::stable_sort(scenario.commands, {}, &OfferedCommand::at);
     std::ranges::stable_sort(scenario.faults, {}, &Fault::at);

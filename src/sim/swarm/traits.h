@@ -24,10 +24,11 @@ enum class Trait : std::uint8_t {
     clock_steps,  // islands keep their time through power cuts, and return with it; commands carry expiries
     roster_changes,  // names and zones move, and units are swapped and retired, amid commands to them
     ip_links,        // they loop and flap, and some units have no other way to the field
+    rival_plans,     // the planner dies, and slot plans that fit no field turn up anywhere
 };
-inline constexpr std::array<std::string_view, 13> trait_names{
-    "collections", "long_outage", "old_counters", "tight_caps",  "lost_seconds",   "retries", "any_size",
-    "slow_disks",  "revocations", "go_on",        "clock_steps", "roster_changes", "ip_links"};
+inline constexpr std::array<std::string_view, 14> trait_names{
+    "collections", "long_outage", "old_counters", "tight_caps",  "lost_seconds",   "retries",  "any_size",
+    "slow_disks",  "revocations", "go_on",        "clock_steps", "roster_changes", "ip_links", "rival_plans"};
 
 class Traits {
 public:

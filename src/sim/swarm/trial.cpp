@@ -6,6 +6,7 @@
 #include "sim/swarm/clients.h"
 #include "sim/swarm/draw.h"
 #include "sim/swarm/go_on.h"
+#include "sim/swarm/rival_plans.h"
 #include "sim/swarm/roster_changes.h"
 
 namespace emberline {
@@ -215,6 +216,9 @@ private:
                 if (played) {
                     go_on_.misjudge_at(twist.node);
                 }
+                break;
+            case TwistKind::rival_plan:
+                played = post_rival_plan(mesh_, twist.node, random_);
                 break;
             case TwistKind::resend_orders:
                 revocations_.resend_at(twist.node);

@@ -47,13 +47,15 @@ float mean_wait(SlotSet slots) {
 
 class SlotGame {
 public:
-    SlotGame(const Neighbours& neighbours, const Hello& own, float haste, SlotSet fixed)
+    SlotGame(const Neighbours& neighbours, const Hello& own, const SlotWishes& wishes)
         : neighbours_(neighbours),
           steep_(!neighbours.has_weak_links()),
           own_(own),
           consoles_(neighbours.mobile_count() + (own.mobile ? 1 : 0)),
-          fixed_(fixed),
-          wait_price_(haste),
+          fixed_(wishes.fixed),
+          planned_(wishes.planned),
+          loyalty_(wishes.loyalty),
+          wait_price_(wishes.haste),
           slot_price_(slot_price +
                       weak_link_price * (own.mobile ? mobile_price_share : 1) * neighbours.weak_share()) {
         listeners_.reserve(2 * (neighbours.count() + 1));
@@ -65,6 +67,7 @@ public:
         }
         const auto count = static_cast<float>(1 + neighbours.count());
         usual_ /= count;
+        useful_ = planned_;
         for (const Listener& listener : listeners_) {
             useful_ |= listener.open();
         }
@@ -73,7 +76,8 @@ public:
     [[nodiscard]] float hardship(SlotSet chosen) {
         chosen |= fixed_;
         float sum = wait_price_ * mean_wait(chosen & useful_) +
-                    slot_price_ * static_cast<float>(std::popcount(chosen));
+                    slot_price_ * static_cast<float>(std::popcount(chosen)) +
+                    loyalty_ * usual_ * static_cast<float>(std::popcount(chosen ^ planned_));
         for (Listener& listener : listeners_) {
             listener.change(chosen);
             sum += listener.hardship();
@@ -136,6 +140,8 @@ private:
     const Hello& own_;
     std::ptrdiff_t consoles_;  // the chooser and its neighbours
     SlotSet fixed_;
+    SlotSet planned_;
+    float loyalty_;
     float wait_price_;
     float slot_price_;
     SlotSet useful_ = 0;
@@ -209,7 +215,7 @@ SlotSet one_of(SlotSet slots, Random& random) {
 }
 
 SlotSet choose_slots(const Neighbours& neighbours, const Hello& own, SlotWishes wishes, Random& random) {
-    SlotGame game{neighbours, own, wishes.haste, wishes.fixed};
+    SlotGame game{neighbours, own, wishes};
     const SlotSet old = own.schedule.slots;
     SlotSet allowed = ~wishes.barred;
     // A busy console takes slots whatever the harm, but never a neighbour's only one.

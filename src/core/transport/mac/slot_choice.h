@@ -13,6 +13,8 @@ struct SlotWishes {
     float haste = 0;    // how much short waits between its own slots matter to this node
     float inertia = 0;  // the gain, in units of the usual hardship here, that a change must bring
     float daring = 0;   // how much worse a step of the search may make things, in the same units
+    SlotSet planned = 0;
+    float loyalty = 0;  // the price of each slot that differs from the plan, in usual hardships
 };
 
 // One turn of the slot game: this node takes, drops or moves a few slots so that the worst-off listeners

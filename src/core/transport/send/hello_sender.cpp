@@ -19,8 +19,10 @@ constexpr Duration hail_gap = std::chrono::milliseconds{120};
 
 HelloSender::HelloSender(const TransportContext& context, FrameWriter& frames, Presence& presence,
                          SavedSchedule& saved_schedule, Live& live, Routes& routes, ForkWatch& forks,
-                         Seed seed)
+                         PlanKeeper& plan, Surveyor& surveyor, Seed seed)
     : forks_(forks),
+      plan_keeper_(plan),
+      surveyor_(surveyor),
       riders_(context.hellos),
       frames_(frames),
       neighbours_(frames.link().neighbours()),
@@ -74,7 +76,7 @@ Send HelloSender::write(const Turn& turn, unsigned delay_steps) {
     BitWriter out = frames_.begin({FrameKind::hello, delay_steps});
     const Hello own = presence_.say_hello(turn.now, neighbours_);
     if (!presence_.is_settling()) {
-        saved_schedule_.offer(turn.now, own, neighbours_);
+        saved_schedule_.offer(turn.now, own, plan_keeper_.plan(), neighbours_);
     }
     const Bytes rider = riders_.rider(turn.now, frames_.link().clock().slot_at(turn.now));
     Ways ways = routes_.announce();
@@ -84,6 +86,8 @@ Send HelloSender::write(const Turn& turn, unsigned delay_steps) {
         to.blob(rider);
         write_ways(to, ways);
         write_claim(to, claim);
+        write_plan_summary(to, plan_keeper_.plan().summary);
+        write_beacon(to, surveyor_.beacon());
     };
     const auto bytes_taken = [&] {
         BitWriter rest = out;
@@ -106,6 +110,8 @@ bool HelloSender::hear(Instant now, Incoming& frame) {
     const ByteView rider = frame.body.blob();
     const Ways ways = read_ways(frame.body);
     const ForkWatch::Claim claim = read_claim(frame.body);
+    const PlanSummary plan = read_plan_summary(frame.body);
+    const std::optional<SurveyBeacon> beacon = read_beacon(frame.body);
     if (!frame.body.ok()) {
         return false;
     }
@@ -117,8 +123,12 @@ bool HelloSender::hear(Instant now, Incoming& frame) {
         neighbours_.hear_hello(frame.heard.index, std::move(bystander));
         return true;
     }
+    plan_keeper_.hear(plan);
     presence_.hear_hello(neighbours_, frame.heard.index, hello);
     neighbours_.hear_hello(frame.heard.index, std::move(hello));
+    if (beacon) {
+        surveyor_.hear_beacon(now, frame.origin.slot, neighbours_.table()[frame.heard.index], *beacon);
+    }
     const ViewNumber view = frames_.origin_at(frame.origin.slot).view;
     const bool is_apart = are_of_two_histories(frame.origin.view, view);
     // A census answer names an entry by its index. A node in view 0 has none yet.

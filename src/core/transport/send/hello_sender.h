@@ -2,6 +2,7 @@
 
 #include "core/transport/collect/routes.h"
 #include "core/transport/mac/saved_schedule.h"
+#include "core/transport/plan/surveyor.h"
 #include "core/transport/send/frame_writer.h"
 #include "core/transport/send/sender.h"
 #include "core/transport/sync/fork_watch.h"
@@ -12,7 +13,8 @@ namespace emberline {
 class HelloSender final : public Sender {
 public:
     HelloSender(const TransportContext& context, FrameWriter& frames, Presence& presence,
-                SavedSchedule& saved_schedule, Live& live, Routes& routes, ForkWatch& forks, Seed seed);
+                SavedSchedule& saved_schedule, Live& live, Routes& routes, ForkWatch& forks, PlanKeeper& plan,
+                Surveyor& surveyor, Seed seed);
 
     [[nodiscard]] std::optional<Slot> borrows_at(Instant now, Slot first) const override;
     [[nodiscard]] std::optional<Bid> offer(const Turn& turn) override;
@@ -28,6 +30,8 @@ private:
     [[nodiscard]] Send write(const Turn& turn, unsigned delay_steps);
 
     ForkWatch& forks_;
+    PlanKeeper& plan_keeper_;
+    Surveyor& surveyor_;
     HelloFeed& riders_;
     FrameWriter& frames_;
     Neighbours& neighbours_;

@@ -366,11 +366,14 @@ TEST(SavedSchedule, ItSavesANewScheduleSeldomAndIgnoresADamagedRecord) {
     context.keep = [&](Bytes bytes) { record = std::move(bytes); };
     SavedSchedule first{context};
     EXPECT_FALSE(first.last());
-    first.offer(Instant{}, {.schedule = {true, 5}, .links = {{NodeId{2}}}}, Neighbours{NodeId{1}, false});
-    first.offer(Instant{1s}, {.schedule = {false, 8}}, Neighbours{NodeId{1}, false});
+    const OwnPlan plan{{.number = 3, .planner = NodeId{1}, .pace = 40}, 5};
+    first.offer(Instant{}, {.schedule = {true, 5}, .links = {{NodeId{2}}}}, plan,
+                Neighbours{NodeId{1}, false});
+    first.offer(Instant{1s}, {.schedule = {false, 8}}, plan, Neighbours{NodeId{1}, false});
 
     context.kept = record;
     EXPECT_EQ(SavedSchedule{context}.last().value().schedule, (Schedule{true, 5}));
+    EXPECT_EQ(SavedSchedule{context}.plan(), plan);
     context.kept = context.kept.first(record.size() - 2);
     EXPECT_FALSE(SavedSchedule{context}.last());
 }

@@ -1,0 +1,93 @@
+#include "core/transport/plan/coverage.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace emberline {
+
+namespace {
+
+// Falls from 1 to 0 as the signal goes from `doubt` over what it needs to as much under.
+float capture_chance(float signal, float interference, float doubt) {
+    const float needed = FieldModel::capture * interference;
+    if (signal >= needed * (1 + doubt)) {
+        return 1;
+    }
+    if (signal * (1 + doubt) <= needed) {
+        return 0;
+    }
+    return 0.5F + (signal - needed) / (signal + needed) * (1 / doubt + 0.5F);
+}
+
+}  // namespace
+
+Coverage::Coverage(const FieldModel& field) : field_(field), slots_(field.nodes.size()) {
+    for (int slot = 0; slot < cycle_slots; ++slot) {
+        for (const FieldModel::Node& node : field.nodes) {
+            receptions_[slot].push_back({.power = has_slot(node.quiet, slot) ? 1 : node.din});
+        }
+    }
+}
+
+void Coverage::toggle(int node, int slot) {
+    slots_[node] ^= only_slot(slot);
+    toggled_.emplace_back(node, only_slot(slot));
+    const bool sends = has_slot(slots_[node], slot);
+    for (const FieldModel::Path& path : field_.nodes[node].paths) {
+        const Reception& reception = receptions_[slot][path.to];
+        int link = reception.link;
+        if (path.link != FieldModel::no_link && sends && path.gain > reception.gain) {
+            link = path.link;
+        } else if (path.link != FieldModel::no_link && path.link == link) {
+            link = strongest_link(path.to, slot);
+        }
+        work_out(path.to, slot, sends ? path.gain : -path.gain, link);
+    }
+    work_out(node, slot, 0, receptions_[slot][node].link);
+}
+
+int Coverage::strongest_link(int listener, int slot) const {
+    for (const int link : field_.nodes[listener].links_in) {
+        if (has_slot(slots_[field_.links[link].from], slot)) {
+            return link;
+        }
+    }
+    return FieldModel::no_link;
+}
+
+void Coverage::work_out(int listener, int slot, float added_power, int link) {
+    Reception& reception = receptions_[slot][listener];
+    const Reception was = former_.emplace_back(&reception, reception).second;
+    reception.power += added_power;
+    if (link != was.link) {
+        reception.link = link;
+        reception.gain = link == FieldModel::no_link ? 0 : field_.links[link].gain;
+    }
+    reception.chance = link == FieldModel::no_link || has_slot(slots_[listener], slot)
+                           ? 0
+                           : capture_chance(reception.gain, reception.power - reception.gain, field_.doubt);
+    if (link != was.link && was.chance > 0) {
+        changes_.push_back({was.link, slot, was.chance, 0});
+    }
+    if (const float before = link == was.link ? was.chance : 0; reception.chance != before) {
+        changes_.push_back({link, slot, before, reception.chance});
+    }
+}
+
+void Coverage::keep() {
+    changes_.clear();
+    former_.clear();
+    toggled_.clear();
+}
+
+void Coverage::undo() {
+    for (const auto& [reception, former] : former_ | std::views::reverse) {
+        *reception = former;
+    }
+    for (const auto& [node, slot] : toggled_) {
+        slots_[node] ^= slot;
+    }
+    keep();
+}
+
+}  // namespace emberline

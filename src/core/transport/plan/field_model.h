@@ -1,0 +1,78 @@
+// What the planner believes of a field: who can read whom, and who only disturbs whom.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "core/wire/hello.h"
+
+namespace emberline {
+
+// The share that a link is taken to deliver, of the frames that do not collide.
+inline constexpr float usual_delivery = 0.7F;
+
+struct SurveyedLink {
+    NodeId from{};
+    float signal_db = 0;  // over the noise
+    bool operator==(const SurveyedLink&) const = default;
+};
+
+// One node's answer to a survey.
+struct SurveyedNode {
+    NodeId id{};
+    bool is_console = false;
+    bool is_forwarder = false;
+    bool is_voter = false;
+    bool is_beside_a_crowd = false;
+    SlotSet barred = 0;  // it may neither take nor drop these
+    SlotSet fixed = 0;   // those of them that it owns
+    std::vector<SurveyedLink> links;
+    bool operator==(const SurveyedNode&) const = default;
+};
+
+// Nodes and links are named by their places in the model. Powers are multiples of the noise.
+struct FieldModel {
+    static constexpr int no_link = -1;
+    static constexpr float capture = 3.981F;  // a frame must be 6 dB over all else
+
+    struct Link {
+        int from = 0;
+        int to = 0;
+        float gain = 0;
+        float delivery = 0;  // the share that arrives, of the frames that do not collide
+        int back = no_link;
+    };
+    struct Path {
+        int to = 0;
+        float gain = 0;
+        int link = no_link;  // if it can be read there
+    };
+    struct Node {
+        NodeId id{};
+        bool is_forwarder = false;
+        bool is_console = false;
+        float share = 0;         // of the load, that starts here
+        bool is_served = false;  // links that work under load lead here, so the plan's rate covers it
+        float din = 1;           // the noise, and the senders that have no path to here
+        SlotSet quiet = 0;       // in these slots, those senders are barred
+        SlotSet barred = 0;
+        SlotSet fixed = 0;
+        std::vector<Path> paths;
+        std::vector<int> links_in;  // strongest first
+    };
+
+    std::vector<Node> nodes;  // by rising id
+    std::vector<Link> links;
+    // How far off a ratio of signal to interference may be, as a share of it. 0 where all senders are heard.
+    float doubt = 0;
+    float path_loss_exponent = 0;  // likewise
+
+    [[nodiscard]] int size() const { return static_cast<int>(nodes.size()); }
+};
+
+// Signals are taken to be the same both ways, so a node that did not answer is known by its neighbours'
+// lists. The consoles share the load evenly. A little starts at each voter, since votes must get out. If
+// there is neither, the first node has it all.
+[[nodiscard]] FieldModel model_field(std::span<const SurveyedNode> survey);
+
+}  // namespace emberline

@@ -1,0 +1,43 @@
+#include "core/transport/plan/planning_host.h"
+
+#include <cmath>
+
+#include "core/transport/mac/slot_spread.h"
+#include "core/transport/plan/planner.h"
+#include "core/transport/tuning.h"
+
+namespace emberline {
+
+namespace {
+
+// Real coding and feedback get this share of what a plan brings its median node.
+constexpr float planned_yield = 0.72F;
+
+int pace_of(const Rating& rating, std::span<const SurveyedNode> survey) {
+    // A narrow cut, or a hill's one supplier, forbids a faster pace than with no plan. It asks for no slower
+    // one, since the queue of a short peak had better stand there than at every console.
+    const bool has_hill = std::ranges::any_of(
+        survey, [](const SurveyedNode& node) { return (node.barred & claimed_slots) == claimed_slots; });
+    const float pace_max = std::max(clean_links.pace_max, has_hill ? 0 : rating.rate);
+    return std::min(planned_pace_max,
+                    static_cast<int>(std::lround(std::min(pace_max, planned_yield * rating.usual_rate))));
+}
+
+}  // namespace
+
+PlannedField plan_field(std::span<const SurveyedNode> survey, const std::stop_token& stop) {
+    const FieldModel field = model_field(survey);
+    const SlotPlan planned = plan_slots(field, planning_work_max, stop);
+    const Rating& rating = planned.rating;
+    FieldPlan plan{.summary = {.pace = pace_of(rating, survey),
+                               .narrowest = rating.behind.empty() ? no_node : rating.behind.front(),
+                               .behind = rating.behind.size()}};
+    for (int node = 0; node < field.size(); ++node) {
+        if (const NodeId id = field.nodes[node].id; std::ranges::count(survey, id, &SurveyedNode::id) > 0) {
+            plan.slots[id] = planned.slots[node];
+        }
+    }
+    return {std::move(plan), planned.work};
+}
+
+}  // namespace emberline
