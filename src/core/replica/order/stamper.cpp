@@ -9,6 +9,9 @@ namespace {
 // A long queue, sent all at once over poor links, may be the very thing that gets a console dropped each
 // time. A slow start has this many fragments under way, and one more for each that is accepted.
 constexpr std::size_t slow_start_fragments = 4;
+// The transport cannot hold back messages that it has not seen yet. So those that are stamped ahead, for a
+// slow disk, keep to the pace of a console's usual slots, or all would wait while a burst of them gets out.
+constexpr Stamp gap_when_ahead = 10;
 }  // namespace
 
 Stamper::Stamper(const Common& common, OrderQueue& queue, WriteTimer& disk, SourceIndex source_index,
@@ -95,7 +98,7 @@ void Stamper::accept_through(Instant now, Stamp through) {
 
 bool Stamper::has_room() const {
     return queue_knows_ && unaccepted_fragments_ < window_ && !common_.records.is_failing() &&
-           disk_.can_foresee();
+           disk_.can_foresee() && clock_ >= paced_until_;
 }
 
 bool Stamper::is_order_stalled() const {
@@ -150,6 +153,7 @@ void Stamper::stamp(Stamp stamp, Draft draft) {
     // Each command of a pack counts, since the window also bounds the entries that can become stable at once.
     const std::size_t weight = std::max(fragments, draft.commands);
     unaccepted_fragments_ += weight;
+    paced_until_ = stamp > next_stamp() ? clock_ + gap_when_ahead * static_cast<Stamp>(fragments) : 0;
     clock_ = stamp == next_stamp() ? stamp : clock_;
     last_stamp_ = stamp;
     unaccepted_.push_back({stamp, weight});

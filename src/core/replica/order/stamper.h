@@ -70,6 +70,7 @@ private:
     std::size_t window_;  // it stamps no more with this many fragments unaccepted
     bool queue_knows_ = false;
     Stamp clock_ = 0;
+    Stamp paced_until_ = 0;
     Stamp last_stamp_ = 0;
     Stamp stepped_clock_ = 0;
     ConditionTimer paused_;
