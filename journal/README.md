@@ -114,6 +114,7 @@ Older topics say *parcel* for message, *piece* for fragment, *mark* for watermar
 | [Cheaper collections](collections.md) | A flash of short frames, a tree of consoles, and a wait that follows the balance. |
 | [Keeping collections in step](collections-in-step.md) | A fixed beat gained nothing. A collection is within a fifth of its floor, and most targets are missed. |
 | [One rule for the starts of collections, and a truer account](rounds-and-the-account.md) | Slow rounds were disagreements about the start, and the consoles sampled the balance badly. The steady targets are still missed. |
+| [Why some collections are slow](slow-rounds.md) | Long chains of parents, posts and rival hubs made the tails. The hand-over and the voters' sample of the balance still do. |
 
 ## Repair
 
