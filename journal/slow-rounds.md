@@ -41,7 +41,7 @@ Geometric means over the slices.
 - The last row gained over a second where a busy spell begins, but took one post from 0.625 to 0.682, so it was left out. `a4ed1c1d` holds it, with the riding and the eight messages.
 - A post that trusted no carrier and repeated at once jammed itself.
 - The young load's wait took the minute's cost from 0.580 to 0.565 in the median of its eight seeds, and its p99 from 3.3 to 3.4 s. It was shaped on those seeds. At first it multiplied with the debt's, which gave waits of 3.5 s.
-- `6d5dfd2b` lets a post keep its turns when it is late, and spreads its repeats. It took the last incident below to 6.3 s and 0.564, after that one had been traced. On two slices, clocks cost a fifth less, but p99 rose by a second.
+- `f335f4bb` lets a post keep its turns when it is late, and spreads its repeats. It took the last incident below to 6.3 s and 0.564, after that one had been traced. On two slices, clocks cost a fifth less, but p99 rose by a second.
 
 ## On fresh seeds
 
