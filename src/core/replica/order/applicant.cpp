@@ -16,6 +16,8 @@ constexpr std::array<Duration, 5> bid_delays{0s, 2s, 5s, 15s, 30s};
 constexpr unsigned live_rival_bids = 2;
 // A plan that admits it may be under way.
 constexpr Duration withdrawal_time = 5s;
+// A region refills five minutes of the usual load in this.
+constexpr Duration refill_awaited = 40s;
 
 Duration delay(const std::array<Duration, 5>& delays, std::uint64_t times) {
     return delays[std::min<std::size_t>(times, delays.size() - 1)];
@@ -68,6 +70,7 @@ void Applicant::strike() {
 
 void Applicant::on_dropped(Instant now, bool by_choice) {
     has_struck_ = false;
+    dropped_ = by_choice ? std::nullopt : std::optional{now};
     if (by_choice) {
         set_strikes(0);
     }
@@ -102,9 +105,9 @@ void Applicant::pardon_after_power_cut(Instant now) {
     }
 }
 
-void Applicant::ask(Timers& timers, bool has_commands) {
+void Applicant::ask(Timers& timers, const OrderQueue& queue) {
     pardon_after_power_cut(timers.now());
-    if (probation_end_ && (has_commands || timers.reached(*probation_end_))) {
+    if (probation_end_ && (queue.queued() > 0 || timers.reached(*probation_end_))) {
         end_probation();
     }
     if (new_until_ && timers.reached(*new_until_)) {
@@ -116,6 +119,11 @@ void Applicant::ask(Timers& timers, bool has_commands) {
         common_.records.is_failing()) {
         return;
     }
+    if (1 && dropped_ && !queue.has_urgent() &&
+        !timers.reached(std::min(common_.refill_until, *dropped_ + refill_awaited))) {
+        return;
+    }
+    dropped_.reset();
     if (!has_asked_) {
         has_asked_ = true;
         if (common_.view().number > 0 && !probation_end_) {

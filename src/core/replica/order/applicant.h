@@ -16,7 +16,7 @@ public:
     }
     void on_admitted();
     void on_dropped(Instant now, bool by_choice);
-    void ask(Timers& timers, bool has_commands);
+    void ask(Timers& timers, const OrderQueue& queue);
     // It has just restarted, and asks only once it has stayed up for a while, or has a command to send.
     [[nodiscard]] bool is_on_probation() const { return probation_end_.has_value(); }
     void withdraw(Timers& timers);
@@ -41,6 +41,7 @@ private:
     std::optional<Instant> probation_end_;
     std::optional<Instant> new_until_;  // it began with an empty disk
     std::optional<Instant> withdrawn_by_;
+    std::optional<Instant> dropped_;  // in this boot, and not by choice
     Instant ask_at_;
     bool has_asked_ = false;
     bool has_asked_as_new_ = false;

@@ -23,6 +23,7 @@ struct Common {
     bool has_twin = false;  // another unit runs under this id
     bool is_salvage_full = false;
     Stamp pulse_asked = 0;  // some node waits for the commit point to reach this
+    Instant refill_until = Instant::min();  // of the nodes around, after a cut
 
     [[nodiscard]] const View& view() const { return timeline.view(); }
     // All that it knows of, revoked ones included.

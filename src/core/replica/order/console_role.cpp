@@ -57,7 +57,7 @@ void ConsoleRole::step(Timers& timers, Stamp mesh_time, std::vector<Message>& re
         call_voters(timers);
     } else {
         has_called_voters_ = false;
-        applicant_.ask(timers, queue_.queued() > 0);
+        applicant_.ask(timers, queue_);
     }
 }
 

@@ -47,6 +47,9 @@ public:
     // How long the transport may now hold watermarks back on purpose, to save airtime. No source is late
     // sooner.
     virtual void set_watermarks_delay(Duration delay) = 0;
+    // The nodes around are catching up after a cut, and will be until then at least. Every node would wait
+    // for the watermarks of a source among them, so a dropped console stays out unless it must send.
+    virtual void expect_refill_until(Instant /*until*/) {}
     // Draws the consequences of what was heard. A source raises its clock to `mesh_time` at least.
     virtual void settle(Instant now, Stamp mesh_time) = 0;
 

@@ -69,6 +69,7 @@ public:
     virtual void on_admitted(Instant now, std::optional<CommandId> last) = 0;
     // The commands that wait for a stamp, admitted or not.
     [[nodiscard]] virtual std::size_t queued() const = 0;
+    [[nodiscard]] virtual bool has_urgent() const = 0;  // among those
     [[nodiscard]] virtual bool has_next() const = 0;
     // Takes the next command, or several if they are short, and queues the write that
     // records `id` for each. Nothing if all have expired.

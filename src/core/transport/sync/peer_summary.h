@@ -25,6 +25,7 @@ enum class Room : std::uint8_t {
 enum class SlotUse : std::uint8_t {
     as_usual,
     idle,      // the air is so empty that a symbol may go in it, whoever owns it
+    owners,    // a stream passes, so only its owners may use it
     unbooked,  // a booking leaves it to live traffic
     quiet,     // it is booked for another node
     repair,    // it is booked for this one

@@ -85,6 +85,7 @@ private:
     void rebuild(std::span<const SkippedMessage> messages) override;
     void on_admitted(Instant now, std::optional<CommandId> last) override;
     [[nodiscard]] std::size_t queued() const override { return state_.queue.size() - stamped_; }
+    [[nodiscard]] bool has_urgent() const override { return false; }
     [[nodiscard]] bool has_next() const override { return admitted_ && stamped_ < state_.queue.size(); }
     [[nodiscard]] std::optional<Draft> stamp_next(Instant now, CommandId id, StampingRoom room) override;
     void on_accepted(Instant now, Stamp through) override;
