@@ -18,7 +18,7 @@ Slots of 8.85 ms from the stamp, as the median / the 98th percentile:
 
 - **From 10 a second the guess was wrong.** The data alone takes four fifths of the time or more. The order is the limit only at 6.
 - **Most of the tail is there by the twentieth node.** At a post, commands in a row queued for one slot in 32, for up to 118 slots. A lone console sent within 32, but 105 passed before twenty nodes could solve its mix.
-- **`bursty` showed no cause of its own.** From 6 a second, its steady spells had a p99 of 2.8 to 4.1 s, and those on `disc` 2.9 to 3.2. All three strips among the tuning incidents happen to be `bursty`. No field was played on both radios.
+- **`bursty` showed no cause of its own.** From 6 a second, its steady spells had a p99 of 2.8 to 4.1 s, and those on `disc` 2.9 to 3.2. All three strips among the tuning incidents happen to be `bursty`. Three busy spells and a peak, played on both radios, had a p99 of 2.7, 3.6, 2.5 and 4.4 s with bursts, and 2.5, 3.7, 2.8 and 4.5 without. Two light spells had 5.9 and 4.9 against 6.2 and 3.5, and cost 0.02 and 0.12 more. So bursts harm collections, if anything.
 - **The 5 to 7 s** lie in a spell's first and last seconds, and at 3 to 6 a second, where collections hand over.
 
 The floor is one slot a hop, or about 30 for the whole way. Watermarks take about five a hop. Letting every node send in every own slot cost 0.76 and 0.92, and gave medians of 1.8 and 2.5 s against 2.0. So air is the limit, more than the budget.
@@ -92,6 +92,7 @@ Real processes were not measured.
 | --- | --- |
 | receipts borrow slots from their first try, where a quarter of the neighbours at most hear a forwarder | confirmation gained 0.5 and 1.3 s on two spells, and a third fell apart, at a cost of 0.81. With half, all four did. It was a few lines, and is not in the trial |
 | consoles borrow during collections too | the story of three commands a second went from 3.2 to 6.0 s on one seed. Probably a lone fragment mends no earlier flood |
+| a console borrows whenever it does not collect itself | on another seed, consoles that had lost trust in collections borrowed while the rest went on: 7.4 s at 0.617, against 3.3 at 0.559. So it also takes five fragments a second. The fresh figures are from before that rule |
 | a lone console borrows for its clock | 2.94 s against 3.04, which is noise |
 | consoles borrow at peaks | p99 5.9 s against 5.5 over four peaks. The fragment leaves sooner, and reaches twenty nodes no sooner |
 | whoever hears a console volunteers its symbols | at a post the median rose from 1.7 to 2.1 s, and the clocks came 40 slots later |

@@ -31,10 +31,20 @@ struct Station {
         node.view.source_indexes = {console};
         node.known.sources.resize(1);
         node.known.commit_point = node.known.holding = {8, 1};
-        return node.context({});
+        return node.context(Instant{} - std::chrono::minutes{1});
     }
 
-    void stamp() {
+    // After a load of that many commands a second.
+    void stamp(int rate = 8) {
+        for (Stamp earlier = 1; earlier <= 8; ++earlier) {
+            const Instant then = Instant{} - (9 - earlier) * std::chrono::milliseconds{1000} / rate;
+            node.released = {
+                {.stamp = earlier, .place = static_cast<std::uint16_t>(earlier - 1), .body = Bytes{1}}};
+            live.follow_order(then, earlier);
+            BitWriter out;
+            live.write_data(then, origin(), {.is_data = true}, GenerationRange::of(0), out);
+        }
+        live.tend({}, stamped);
         node.released = {{.stamp = stamped, .body = Bytes(fragment_bytes, 7)}};
         node.known.sources[0] = {stamped, 2};
         node.waiting = 1;
@@ -106,6 +116,8 @@ TEST_F(Borrowing, AFragmentIsDueUntilARelayEchoesIt) {
 TEST_F(Borrowing, AClockIsDueWhileARelayIsHeardThatHasNotEchoedIt) {
     std::ignore = source.fragment();
     source.hear(next_hop, next_hop.clock(), false);
+    EXPECT_TRUE(source.live.clock_due({}));
+    source.live.on_clock_skipped();
     EXPECT_LE(source.live.clock_due({}).value(), stamped);
     EXPECT_FALSE(source.live.clock_due(Instant{} + std::chrono::seconds{2}));
 
@@ -113,6 +125,13 @@ TEST_F(Borrowing, AClockIsDueWhileARelayIsHeardThatHasNotEchoedIt) {
     EXPECT_GT(source.live.clock_due({}), stamped);
     source.hear(next_hop, next_hop.clock(), false);
     EXPECT_FALSE(source.live.clock_due({}));
+}
+
+TEST_F(Borrowing, NoneAtALoadAtWhichOthersMayCollect) {
+    Station slow{console, Role::console};
+    hear_hello_from(slow.neighbours, relay, {});
+    slow.stamp(3);
+    EXPECT_FALSE(slow.live.fragment_due());
 }
 
 TEST_F(Borrowing, AConsoleOfASmallMeshKeepsToItsOwnSlots) {
