@@ -1,6 +1,6 @@
 # Lifelines, the mix window, and hills that broadcast
 
-Figures are the simulator's, one run each, with no slot plan. Times are a run's calm p99 in seconds, unless said.
+Figures are the simulator's, one run each, with no slot plan unless said. Times are a run's calm p99 in seconds, unless said.
 
 ## The problem
 
@@ -24,6 +24,9 @@ One build (`f3404946`), with each change switched off. Five scattered `sinr` inc
 
 The median falls from 9.6 to 6.2, where 5 is required, and the worst keeps its 20. The power cut still takes 25 s to resume.
 Incident 04 of seed 9513, which was tuned on, falls from 180 to 6.7.
+
+**The gain is fragile.** At `7a14960b`, which has the slot plan among other changes, incidents 24, 46 and 71 took 5.4, 8.6 and 12.7, and incident 04 took 96.
+There the faint relay fell behind in the rush after the cut, and did not catch up until the load ended. Why its lifeline did not refill it was not traced.
 
 `sinr-5` gains nothing, and misses its 3 s and 0.66. On seeds 8821 to 8823 it took 3.6, 3.2 and 2.9 with neither change, and 3.1, 3.5 and 3.7 with both. It cost 0.75 to 0.80 either way.
 
