@@ -4,6 +4,7 @@
 
 #include "cli/frame/wording.h"
 #include "core/base/names.h"
+#include "field/forecast.h"
 #include "field/layouts.h"
 #include "field/site_map.h"
 #include "table/files.h"
@@ -48,6 +49,7 @@ nlohmann::json to_json(const Survey& survey, const Roster& site) {
     for (const Neck& neck : survey.necks.value_or(std::vector<Neck>{})) {
         necks.push_back({{"nodes", neck.nodes}, {"behind", neck.behind}});
     }
+    const Forecast forecast = forecast_site(survey);
     return {{"nodes", survey.units.size()},
             {"range_m", survey.range_m},
             {"links", survey.links.size()},
@@ -56,6 +58,12 @@ nlohmann::json to_json(const Survey& survey, const Roster& site) {
             {"pieces", survey.pieces},
             {"cut_off", survey.cut_off},
             {"hops_wide", survey.hops_wide},
+            {"forecast",
+             {{"light_wait_s", forecast.light_wait_s},
+              {"busy_wait_s", forecast.busy_wait_s},
+              {"commands_per_s", forecast.commands_per_s},
+              {"too_thin", forecast.is_too_thin},
+              {"too_wide", forecast.is_too_wide}}},
             {"weak_points", weak_points},
             {"necks", necks},
             {"rely_on_consoles", survey.rely_on_consoles},
@@ -98,6 +106,27 @@ std::string describe_necks(const Survey& survey) {
     return words;
 }
 
+std::string describe(const Forecast& forecast) {
+    std::string words = fmt::format(
+        "At 30% loss, expect commands to be everywhere within about {} s at light load, and {} s at ten a "
+        "second.\n"
+        "It should carry about {} commands a second.\n",
+        forecast.light_wait_s, forecast.busy_wait_s, forecast.commands_per_s);
+    if (forecast.is_too_thin) {
+        words += fmt::format(
+            "TOO THIN for those figures: with under {} neighbours, commands take longer, and two to ten "
+            "times the airtime. Add relays.\n",
+            mean_neighbours_min);
+    }
+    if (forecast.is_too_wide) {
+        words += fmt::format(
+            "TOO WIDE: past {} hops, commands can expire on their way, and faults stall the order for long. "
+            "Split the site, or join its consoles by IP links.\n",
+            hops_wide_max);
+    }
+    return words;
+}
+
 std::string describe(const Survey& survey, const Roster& site) {
     std::string words =
         fmt::format("{} with {:.1f} neighbours on average, at a range of {} m.\n",
@@ -109,7 +138,7 @@ std::string describe(const Survey& survey, const Roster& site) {
             "NOT CONNECTED: it falls into {} pieces. Cut off: {}.\nThe largest piece is {} wide.\n",
             survey.pieces, listed(survey.cut_off), counted(survey.hops_wide, "hop"));
     }
-    words += describe_weak_points(survey, site) + describe_necks(survey);
+    words += describe(forecast_site(survey)) + describe_weak_points(survey, site) + describe_necks(survey);
     if (!survey.rely_on_consoles.empty()) {
         words += fmt::format("Cut off once the consoles drive away: {}.\n", listed(survey.rely_on_consoles));
     }
