@@ -101,6 +101,7 @@ struct TransportStatus {
     std::vector<NodeId> late;     // neighbours whose frames keep missing their slots
     std::vector<NodeId> shunned;  // neighbours with another history
     std::optional<PlanSummary> plan;
+    Duration stretch{};  // as OrderFeed::stretch()
 };
 
 struct AirLoad {

@@ -72,7 +72,7 @@ private:
     void gather(Instant now, const Answers& answers);
     void note_holder(Instant now, NodeId sender, const CensusPiggyback& rider);
     [[nodiscard]] std::optional<Instant> due() const;
-    [[nodiscard]] Duration quiet_needed() const;
+    [[nodiscard]] Duration quiet_needed(Instant now) const;
     [[nodiscard]] bool is_anothers_under_way(Instant now, Stamp mesh_time) const;
     [[nodiscard]] bool gives_way(Stamp mesh_time, bool is_second_call) const;
     [[nodiscard]] bool still_holds(Stamp called, Stamp mesh_time) const;

@@ -19,6 +19,8 @@ constexpr Duration window_per_neighbour = 40ms;
 constexpr Duration retry_gap = 300ms;
 constexpr int tries_per_parent = 3;
 constexpr int turns_before_detour = 3;
+// Where every link is a neck, a detour leads to the line's far end and back.
+constexpr int neck_turns_before_detour = 10;
 // After these it waits ever longer. A caller that is gone must not keep its neighbourhood busy.
 constexpr int quick_tries = 40;
 constexpr int quick_circles = 8;
@@ -69,6 +71,8 @@ CensusRound::CensusRound(Instant now, const Setting& setting, Seed seed)
       moves_(setting.moves),
       result_wanted_(setting.wants_result),
       necks_(setting.necks),
+      detour_turn_(!necks_.empty() && necks_.size() >= setting.neighbours ? neck_turns_before_detour
+                                                                          : turns_before_detour),
       random_(seed),
       depth_(static_cast<int>(std::sqrt(static_cast<double>(setting.nodes)))),
       window_(window_for(setting)),
@@ -264,7 +268,7 @@ NodeId CensusRound::choose_parent() const {
     const auto rank = [&](const auto& one) {
         const Peer& peer = one.second;
         return std::tuple{
-            peer.failures / tries_per_parent + (peer.place.is_nearer_than(place_) ? 0 : turns_before_detour),
+            peer.failures / tries_per_parent + (peer.place.is_nearer_than(place_) ? 0 : detour_turn_),
             -peer.place.recalls, !peer.forwarder, peer.place.level};
     };
     return std::ranges::min_element(peers_, {}, rank)->first;

@@ -76,6 +76,7 @@ private:
     bool moves_;
     bool result_wanted_;
     std::vector<NodeId> necks_;
+    int detour_turn_;
     Random random_;
     int depth_;
     Duration window_;  // over which neighbours spread what they all have to say
