@@ -145,3 +145,22 @@ The edits are those of [the table above](#the-older-scripts). The eight scripts 
 
 **A retry across versions of zstd** had been [foreseen](compression.md), and was real. With 1.5.7 at one console and 1.5.4 at another, 2 of 200 broadcasts near the signed length got blocks on either side of it.
 Sent at once under one UUID, each read `unproven` and then `applies`, and both senders were told `repeat: false`. The program has carried its own zstd since 4c7c81bd, and the same script now finds no such broadcast.
+
+## Beside the slot plan, quick views and events
+
+*Meetings* is a throwaway script on real processes, at 30% loss. It lets wiped regions, power cuts, revocations, and dead or frozen consoles overlap, while senders retry at any console and three units run `act`.
+It judges one order, acceptance, single delivery, the order of moves and each `done`. From seed 9 on, every saved event must also reach a reader at each console.
+
+| check | build | result |
+| --- | --- | --- |
+| audit, 48 consoles on 64 nodes, seed 8101 | af7d2667 | held |
+| audit, 16 nodes, seeds 8201 to 8206; 8301 to 8306 | eb3616cb with lifelines; 3a455cd4 | all held |
+| soak, seeds 1220001 to 1220004 | c753ec66 | all held |
+| meetings, on grids of 36 to 140 and lines of 40 to 140 units | several, the last four with the plan | ten of 13 held. Three of those upgraded a mesh of 2.0.0 under load, and one had lost its senders to a mistake of the script |
+| the reproductions, and 36 finds on the order and disks | 20026e60 | as at 6f80804c |
+
+The other three meetings ended before their verdict. One waited for a change of view after a console's death, without having made sure that it was admitted. Two gave up on a refill after three minutes.
+At about ten commands a second, one in six of them long, a wiped region got only 1 to 3 entries a second. The simulator showed the same at 6f80804c, and it was not measured again after 338bd6f1.
+
+Reading the code for events gave [two losses](events.md), which real processes confirmed. Both scenes pass since dbffa4d8.
+**The audit has not run on 600 nodes since 6f80804c.**

@@ -167,7 +167,7 @@ Both ages were true, but the table showed the earlier state until the next censu
 
 ## After `6f80804c`
 
-Every change to an existing test, checker or limit was read as a diff, by someone who wrote none of them.
+Every change to an existing test, checker or limit up to `57ab73f0` was read as a diff, by someone who wrote none of them.
 
 | change | verdict |
 | --- | --- |
@@ -179,3 +179,7 @@ Every change to an existing test, checker or limit was read as a diff, by someon
 | `Ways.DistancesComeBackRounded…` | as strict: its too-far sample moved with the range |
 | `RecoveryStory.TheRelaysLoseTheSeconds…` goes on past seed 8 until one meets its scene | as strict: the eight keep every check, and the scene must still be met |
 | `AbsenceStory.ADeadConsole…` is new, and has two misses | it eases nothing. Its quiet row shows little, since that field stalls as long with no fault |
+| `CatchUp.NorDoesTheOldStep…` must pass; the slow card's row loses its miss | stricter |
+| `test_events.py` resumes by cursor | as strict: it follows the cure, and two tests were added |
+| `Borrowing`'s fixture first sends eight commands a second | it follows a new rule, and a new test holds the other side. No assertion went, but one now skips a clock first |
+| `FrameHead`, `SavedSchedule`, the layers, and the search's rival plans | stricter: each only gains the plan. Seeds of known bugs draw no rival plan |
