@@ -14,6 +14,7 @@ Older topics say *parcel* for message, *piece* for fragment, *mark* for watermar
 | [Where ordering departs from DRIFT](drift.md) | Lamport clocks that ride on other frames stay. Voters and views are added, so that a dead console cannot stop all. |
 | [Checkpoints, and cuts that few nodes can fill](checkpoints-and-cuts.md) | A node enters a new view at once, and takes a checkpoint if it is further behind. |
 | [How long to wait for a console](patience.md) | The wait follows measured delays. Each simpler rule stalled longer, or dropped live consoles. |
+| [Dropping a dead console quickly](absent-consoles.md) | Its neighbours report it, which halves the stall. The bystanders of a cut gained nothing. |
 | [Consoles that keep restarting, or save slowly](failing-consoles.md) | One that has just stalled others waits for admission, and a slow card stamps ahead. |
 | [Choosing and replacing voters](choosing-voters.md) | A roll call, then volunteers. Voters stand five hops apart, since at three one blast took most. |
 | [Choosing founders, and using their entry once](founders.md) | Up to 31, spread by place. `install` moves the entry, so that it is used once. A drop's first wave can found alone. |

@@ -32,3 +32,5 @@ A clock cannot pass a stamp until its message is saved, so each command of such 
 Timing a write from when it was ready, not from when it began, cost a lone command one more sync, and was taken back.
 
 The fault search then found ages that were too small: a command with no target counts its age from its stamp, which now lay ahead. Such a command carries the lead as seconds waited.
+
+After each stall of a card, its console stamped its whole queue ahead at once, and the others then waited up to 2.3 s while that burst got out. At one fragment in ten slots they wait 1.5 s at worst, on 24 seeds. The price is that such a console sends 11 fragments a second at most.
