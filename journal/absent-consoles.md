@@ -41,6 +41,8 @@ Seeds 7301 to 7303, by the outside judge, `6f80804c` against `d29e6a9d`. Other c
 | `cut-at-peak`, bystanders' p99 | 8.3, 6.6, 10.3 | 7.2, 6.6, 11.7 | 0.588, 0.583, 0.526 | 6: missed |
 | `heal-region`, bystanders' p99 | 12.7, 10.0, 3.0 | 13.1, 11.4, 7.0 | 0.594, 0.601, 0.580* | 5: missed |
 
+`heal-region` is worse on all three seeds. On the last it is one node, without which the p99 is 3.4 s. That was not traced, so it is not known which change caused it.
+
 On 156 real processes at 10 a second, the longest stall of a run with one death was 1.4 s, at a cost of 0.612.
 
 **The bystanders gained nothing on fresh seeds,** though the tuning seeds of `cut-at-peak` had gone from 13 to 33 s down to 7 to 11. What is left, as traced on those:
