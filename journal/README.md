@@ -124,6 +124,7 @@ Older topics say *parcel* for message, *piece* for fragment, *mark* for watermar
 | [Spreading notices](notice-gossip.md) | All send at once, and overheard copies silence them. A head start for forwarders was four times slower. |
 | [Catching up: checkpoints and coded refill](catch-up.md) | Blocks of 16 entries are coded, and a lone node books slots: 42 to 49 entries a second. |
 | [Quicker catch-up](quicker-catch-up.md) | Brief checkpoints, and short gaps go first. A cut at the peak still misses its target. |
+| [A region refills as one stream](refill-streams.md) | Nobody borrows slots there, and its consoles wait: about 24 entries a second. Consoles start gently after a power cut. |
 | [Mass reboots](mass-reboots.md) | Reports start at the first unsolved generation, and refill yields to a lagging order. |
 | [Many refills at once](mass-refill.md) | Refill pays a price that rises as the air fills. No refill of a quarter of the field fits the budget. |
 | [Meshes that never recovered](stuck-meshes.md) | Rare stalls of the fault search, each traced. Equal ranks hid different rows, so reports carry a hash. |
