@@ -26,7 +26,8 @@ The median falls from 9.6 to 6.2, where 5 is required, and the worst keeps its 2
 Incident 04 of seed 9513, which was tuned on, falls from 180 to 6.7.
 
 **The gain is fragile.** At `7a14960b`, which has the slot plan among other changes, incidents 24, 46 and 71 took 5.4, 8.6 and 12.7, and incident 04 took 96.
-There the faint relay fell behind in the rush after the cut, and did not catch up until the load ended. Why its lifeline did not refill it was not traced.
+There the faint relay fell behind in the rush after the cut, and did not catch up until the load ended.
+Its supplier sent nine live symbols, which it could not use, for each one of refill. With repair first in hushed slots, that incident takes 8.4. Incident 24, the only other that was played again, went from 5.4 to 9.6.
 
 `sinr-5` gains nothing, and misses its 3 s and 0.66. On seeds 8821 to 8823 it took 3.6, 3.2 and 2.9 with neither change, and 3.1, 3.5 and 3.7 with both. It cost 0.75 to 0.80 either way.
 
