@@ -154,7 +154,7 @@ It judges one order, acceptance, single delivery, the order of moves and each `d
 | check | build | result |
 | --- | --- | --- |
 | audit, 48 consoles on 64 nodes, seed 8101 | af7d2667 | held |
-| audit, 16 nodes, seeds 8201 to 8206; 8301 to 8306 | eb3616cb with lifelines; 3a455cd4 | all held |
+| audit, 16 nodes, seeds 8201 to 8206; 8301 to 8306; 8401, 8402 | eb3616cb with lifelines; 3a455cd4; 57ab73f0 | all held |
 | soak, seeds 1220001 to 1220004 | c753ec66 | all held |
 | meetings, on grids of 36 to 140 and lines of 40 to 140 units | several, the last four with the plan | ten of 13 held. Three of those upgraded a mesh of 2.0.0 under load, and one had lost its senders to a mistake of the script |
 | the reproductions, and 36 finds on the order and disks | 20026e60 | as at 6f80804c |
