@@ -72,6 +72,8 @@ Seeds 39701 to 39703 at `c753ec66`, which is before the slot plan, with times by
 | `cut-at-peak`, catch-up | **10.8, 8.1, 8.4 s** for 204, 139 and 169 entries | 6 | 0.56 to 0.58 |
 | `cut-long`, entries a second | **22.7, 24.8, 25.5** | 28 | 0.54 to 0.57 |
 | `quarter-restarts`, catch-up | 4.0, 3.5, 4.2 s | 5 | 0.56 to 0.57 |
+| `churn`, catch-up | 4.0, **5.2, 6.6 s** | 5 | 0.56 |
+| one incident with restarts on weak links, catch-up | **5.7 s** | 5 | **1.35** |
 | `blackout`, resume | 17.8, 17.7, 18.2 s | 20 | **0.604 to 0.607** |
 | `power-cuts`, resume | 11.0, 13.4, **16.4 s** | 16 | **0.62 to 0.66** |
 
@@ -79,4 +81,5 @@ Seeds 39701 to 39703 at `c753ec66`, which is before the slot plan, with times by
 
 - **A refill during a lasting peak overloads a small field.** Consoles at the region's edge fall 200 messages behind and are dropped, and the region leaps again and again.
   About one seed in 25 of `OpenBug.AfterAShortCutAtThePeak…` ends unfinished. A lower weight, sparing sources and voters, and letting the region slow the consoles each left the slow half of the seeds slow.
+- **A lone node may have lost.** Its story gives a median of 46 entries a second, where 50 was recorded. Neither that nor `churn` was traced, or compared with the old build on the same seeds.
 - After a missed change of key, a checkpoint still waits about 3 s a hop along a line.
