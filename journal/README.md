@@ -16,6 +16,7 @@ Older topics say *parcel* for message, *piece* for fragment, *mark* for watermar
 | [How long to wait for a console](patience.md) | The wait follows measured delays. Each simpler rule stalled longer, or dropped live consoles. |
 | [Dropping a dead console quickly](absent-consoles.md) | Its neighbours report it, which halves the stall. The bystanders of a cut gained nothing. |
 | [Consoles that keep restarting, or save slowly](failing-consoles.md) | One that has just stalled others waits for admission, and a slow card stamps ahead. |
+| [Fields of 50 to 300 hops](width.md) | One measured width drives the waits. Lines collect on a beat, and every node sends. Light load still misses its targets. |
 | [Choosing and replacing voters](choosing-voters.md) | A roll call, then volunteers. Voters stand five hops apart, since at three one blast took most. |
 | [Choosing founders, and using their entry once](founders.md) | Up to 31, spread by place. `install` moves the entry, so that it is used once. A drop's first wave can found alone. |
 | [What a console may stamp while the order is paused](long-pauses.md) | Stamping stops 18 s after the oldest waiting message. With no such bound, a pause became final. |
