@@ -143,9 +143,12 @@ std::optional<Decision> Rounds::choose_decision(Ballot ballot, bool rests_on_dis
     // The voters may have forgotten that they chose it. Adopting any proposal is safe, but only one that can
     // be filled will ever be accepted.
     if (const std::optional<Proposal>& heard = common_.view_change.proposal();
-        rests_on_disks && heard && (adopted == nullptr || heard->ballot > adopted->ballot) &&
-        timeline.can_fill(heard->decision)) {
-        adopted = &*heard;
+        rests_on_disks && heard && (adopted == nullptr || heard->ballot > adopted->ballot)) {
+        if (timeline.can_fill(heard->decision)) {
+            adopted = &*heard;
+        } else if (timeline.has_news()) {
+            return std::nullopt;  // its ends have yet to be matched with the messages
+        }
     }
     // What voids a delivered message cannot have been chosen, and then neither was any lower proposal.
     if (adopted != nullptr && !timeline.has_ordered_past(adopted->decision)) {
