@@ -1,15 +1,19 @@
 # Slots planned from a survey
 
-**Built, and not in the product.** Commit `7c6d9626`, on top of `aa860018`, has all of it. It lifts the peak on a disc from 32 to between 36 and 40. On `sinr` it gains a fifth at 600 nodes, and under a hilltop nothing.
-It changes every hello and every warm-up, and was never played against the limits or the incidents.
+A console [plans the slots](../docs/maintainers/slot-plan.md). That lifts the peak on a disc, and does little on `sinr` or under a hill. **All three targets are missed.**
 
 ## The problem
 
-The [slot game](slots.md) sees neither the field's cuts nor senders that harm without being heard. The targets were a goodput of 40 on `steady-60` (32 now), 16 on `sinr-30` (9.7) and 28 on `hilltop-40` (20). None is met on fresh seeds.
+The [slot game](slots.md) sees neither the field's cuts nor senders that harm without being heard.
 
-## What the commit has
+Goodput on seeds 38001 and 38002, never tuned on, one run each, ended with the load. The later commit has other work on the air too, so this is not the plan's gain alone.
 
-Files are in `src/core/transport/plan`.
+| | target | `6f80804c` | `7c6bc997`, with the plan |
+| --- | --- | --- | --- |
+FRESH
+## The first build
+
+Commit `7c6d9626`, on top of `aa860018`, was never in the product. Files are in `src/core/transport/plan`.
 
 | part | how |
 | --- | --- |
@@ -23,7 +27,7 @@ Files are in `src/core/transport/plan`.
 
 `emberline-planner SCENARIO...` rates a plan on the true radio in seconds, with no simulation.
 
-## The planner alone
+### The planner alone
 
 Fragments a second with ideal coding and parked consoles, on fields that were not tuned on. Seconds are those of an `-O1` build on a machine with three times more work than cores.
 
@@ -40,7 +44,7 @@ Fragments a second with ideal coding and parked consoles, on fields that were no
 The exponent reads about 0.4 too low, so the din is overrated; at 2.8 that leaves 25 nodes unserved. A search that knows the true gains has reached 25 on `sinr`, so the guess, or the objective, loses much.
 **No small core was timed.** The best seen here was 200 to 350 million steps a second and the worst 34, so the simulator's charge is an assumption.
 
-## On the air
+### On the air
 
 Goodput, one run each, with the usual 120 s of warm-up. "Without" is the same code with no planner.
 
@@ -74,23 +78,91 @@ Each change, on tuning fields, for 30 s:
 
 The `sinr` rows with a plan allowed 2 s more of waiting, and a row time of 150 ms. The commit has neither, and one run without them (and with a console's unsent limit at 2) gave 9.9 for 10.1.
 
-## What went wrong
+### What went wrong
 
 - **A plan from a short survey starves nodes.** Six seconds of silence ended a survey with 510 of 600 answers. Half of a silent node's links are unknown, and with such a plan single nodes stayed behind for good. Now the caller waits 30 s for named nodes, and makes no plan if over 1% lack. The game did not rescue those nodes, and nor might it under any other wrong plan.
 - **One node sets the goodput.** On `sinr`, with slots frozen and none skipped, a corner node with four links of 6 to 9 dB got one command while the rest got 390.
 - **The census is a narrow pipe.** As it was, it took 66 to 97 s for 600 answers. With acknowledgements on batches, quicker tries and several parents it takes 48 to 66 s on a disc, and 76 to 101 s on `sinr` or under a hill. There the plan comes after the warm-up.
 - **Flows cost more than annealing:** 170 million steps a search, against 4 a sweep. Taking the sinks outwards from one node, and not at random, cut that to 45.
 
-## Where it stands
+## The second build
 
-The core's 985 unit tests pass. So did 30 seeds of the fault search at 40 nodes, before the last two changes; it does not yet aim at planners.
-Four stories show a plan arriving, a caller that dies, two poor plans that meet, and a fire. All passed on seeds 1 and 2 before those changes. **On seed 3 the fire brings no new plan in ten minutes,** though commands go on. The cause is not traced; dead nodes that are still listed may make the survey count as short.
+All figures below are of tuning fields, one run each. Goodputs of like variants differ by about 2 on a disc and 1 on `sinr`. The variants were settings of throwaway builds, and have no commits unless one is named.
 
-It has not run on real processes or been linted, and the status line is untested. The manual does not describe it. What is left, in order:
+### The survey
 
-1. Rebase, and play the limits and the incidents. Planning adds seconds to each simulated field of 30 nodes or more.
-2. Let a node that starves under a plan throw it off, with its neighbours.
-3. Trace the fire. A survey also waits for a sparse load, so a busy mesh never plans again; and after a blackout the notices are gone, and it plans anew.
-4. Let the plan size a hill's claim. It keeps the fixed ten slots, which carry 25 a second at most.
-5. For `sinr`: correct the exponent, plan for the faintest listeners, and let consoles choose by the plan's prices.
-6. Merge the survey with the census of links, and let the daemon stop a planner when it exits: it now waits for it.
+| 600 nodes | seconds for 590 answers | frames a node |
+| --- | --- | --- |
+| the census's convergecast, in frames of its own | disc 45, `sinr` 80, for all | not counted |
+| that, dropping what a nearer node is heard to have | disc 34, hill 57; `sinr` lost 36 | 8 to 13 |
+| a collection tree in any slot, with tries 50 ms apart | collapsed | 70 and more |
+| own slots, and any slot for a queue | `sinr` 36, disc 63; collapsed under hills | 8 to 30 |
+| **that, borrowing only while the air is free, and with slower hellos** | one hill 43, three in a dense field 60 | 8, 16 |
+
+The census never gives an answer up and knows nothing of links, so the survey has its own convergecast. Sharing one with the census of links was the aim, and was given up.
+Twice it seemed that idle slots were free to take. They are not: a lost acknowledgement leaves a second copy, copies make queues, and queues borrow more. Once that outlasted the warm-up, and took an incident's p99 from 14 to 38 s and its cost from 0.51 to 0.87.
+Distances that went on falling let two nodes each leave an answer to the other. A unit test found that.
+
+Pages are retired after 30 s, or each node that reboots would fetch them all. The search has 64 sweeps for 100: 350 to 640 million steps at 600 nodes.
+
+### Beside consoles
+
+The first build's 40 held only for 30 s. Over 90 s the laggards are consoles and their neighbours, and admission swings between 15 and 48 a second.
+
+| `steady-60`, seed 502 | goodput |
+| --- | --- |
+| 90 s: relays frozen, but near hunger | 30.5 |
+| **those beside a console play too, at a price of 0.3 for each changed slot**; of 1 | 33.8; 33.6 |
+| frozen, with a milder choice of generations | 32.0 to 32.5 |
+| 70 s, a later build: as chosen | 36.7 |
+| a pace of 39 for 43 | 34.3 |
+| a lag slows admission | 32.7 |
+| that, and more gently; consoles loyal to the plan | 32.5; 32.0 |
+| that, and a planned margin around consoles; with a third slot for each; or the milder choice | 31.7; 33.2; 35.1 |
+
+### On `sinr` the limit is coding
+
+The mean node receives 23 frames a second, and 13 are news. Every source's commands take the same 4.5 s, so no cut is to blame. Reports are so rare that doubts about old generations take the slots of new ones.
+
+| 50 s of `sinr-30`, seed 501, with the planned slots at every load | goodput |
+| --- | --- |
+| the first build's rules | 10.1 to 10.4 |
+| beliefs that know of capture | 11.4 |
+| that, with no slot skipped; with priced frames and mixed generations | 7.3; 2.7 |
+| that, with a larger exponent, among other changes | 9.1 |
+| a report counts eight times as long | 9.4 |
+| that, and an older epoch counts 1.5 times, not 3 | 13.5 |
+| 1.2 times: 16 a second are news, but laggards collapse | 3.4 |
+| **1.3 times, and a listener counts by its lack, oldest first** (1.35 is in the product) | 12.9 |
+
+**But those slots harm a moderate load.** They count on capture. In 90 s of a dense `sinr` incident at 7 a second, p99 and cost were 4.6 s and 0.52 with no plan, and 6.4 s and 0.70 with it.
+So on weak links a node takes its planned slots only at a full load. That incident then has 4.6 s and 0.52 again, but seed 502 of `sinr-30` falls from 12.8 to 9.0. The loss is not traced; the change of slots comes just when a queue has formed.
+Incidents were put first. Commit `ALWAYS` has the other choice.
+
+### Incidents
+
+p99 and cost, against `6f80804c`. The first five ran before relays beside consoles played; the last four had other work on the air too.
+
+| tuning incident | before | with a plan |
+| --- | --- | --- |
+| 04, a lake of 250 | 7.4, 0.575 | 4.3, 0.545 |
+| 09, 250 | 3.5, 0.523 | 3.7, 0.510 |
+| 12, a bursty strip | 5.8, 0.561 | 5.0, 0.553 |
+| 14, scattered | 5.1, 0.570 | 4.3, 0.551 |
+| 20, scattered, with restarts | 4.4, 0.541 | 4.7, 0.547 |
+| 19, a blackout | 3.1, 0.419 | 3.1, 0.421 |
+| 06, hills | 7.8, 0.641 | 7.7, 0.645 |
+| 15, hills | 5.5, 0.594 | 5.9, 0.554 |
+| 02, a peak under hills | 14.3, 0.510 | **19.0**, 0.482 |
+
+After the last, the pace under a hill was capped at the former 33. INC02
+
+A story also showed that the one bridge between two yards can take itself for a hill, with no plan in force, and part them. Such a node now stays a forwarder.
+
+## What is left
+
+1. The plan does not size a hill's claim. Ten slots carry about 22 a second, and the status then names too high a rate.
+2. One set of slots for weak links that suits every load.
+3. Consoles that buy slots at the plan's prices, and an admission that does not swing.
+4. Nothing of the game is deleted: it still serves start-up, crowds, consoles, and weak links at a moderate load.
+5. A fire is noticed only when leases end, after five minutes. The cost of planning again under load is not measured.
