@@ -86,7 +86,7 @@ Older topics say *parcel* for message, *piece* for fragment, *mark* for watermar
 | [Sixty-four live consoles](many-consoles.md) | The limit was the room for links in a hello, and not for watermarks. |
 | [Weak links](weak-links.md) | Fewer slots and a slower pace carry 8 to 11 a second. Random slots collapse. |
 | [Lifelines, the mix window and hills](lifelines.md) | A node behind a faint link gets a few quiet slots. Scattered `sinr` incidents fall from 9.6 s to 6.2. Hills that broadcast confirm later, and lost. |
-| [Slots planned from a survey](slot-planner.md) | Built, and not in the product. A disc carries 36 to 40 a second for 32, `sinr` a fifth more, and a hilltop no more. |
+| [Slots planned from a survey](slot-planner.md) | A disc carries 34 to 38 a second for 33. On `sinr` and under a hill it gained nothing, and is off. |
 | [Bad draws](bad-draws.md) | Reporting jammed slots gained nothing. Each field had a cause of its own. |
 | [Nodes that nobody hears](unheard.md) | Dead ends own one slot, and starving nodes speak in a free one. Slow seeds fell from 15 of 80 to 2 of 120. |
 | [One scheduler](scheduler.md) | Senders bid with a priority and a patience, in place of two lists kept by hand. |

@@ -1,6 +1,6 @@
 # Slots planned from a survey
 
-A console [plans the slots](../docs/maintainers/slot-plan.md). That lifts the peak on a disc, and does little on `sinr` or under a hill. **All three targets are missed.**
+A console [plans the slots](../docs/maintainers/slot-plan.md). That lifts the peak on a disc, and is off on `sinr` and under a hill. **All three targets are missed.**
 
 ## The problem
 
@@ -10,7 +10,12 @@ Goodput on seeds 38001 and 38002, never tuned on, one run each, ended with the l
 
 | | target | `6f80804c` | `7c6bc997`, with the plan |
 | --- | --- | --- | --- |
-FRESH
+| `steady-60` | 40 | 33.1, 33.4 | 38.4, 33.6 |
+| `sinr-30` | 16 | 11.2, 10.0 | 11.4, 8.4 |
+| `hilltop-40` | 28 | 22.0, 20.6 | 12.2, 20.7 |
+
+Three fresh scattered `sinr` incidents took 6.2, 6.8 and 10.9 s without a plan, and 5.4, 8.6 and 12.7 with one. **So since that commit, a field with weak links or a hill is surveyed and gets no plan** (`suits_a_plan`). The 12.2 is not traced, and the rows were not run again.
+
 ## The first build
 
 Commit `7c6d9626`, on top of `aa860018`, was never in the product. Files are in `src/core/transport/plan`.
@@ -137,7 +142,7 @@ The mean node receives 23 frames a second, and 13 are news. Every source's comma
 
 **But those slots harm a moderate load.** They count on capture. In 90 s of a dense `sinr` incident at 7 a second, p99 and cost were 4.6 s and 0.52 with no plan, and 6.4 s and 0.70 with it.
 So on weak links a node takes its planned slots only at a full load. That incident then has 4.6 s and 0.52 again, but seed 502 of `sinr-30` falls from 12.8 to 9.0. The loss is not traced; the change of slots comes just when a queue has formed.
-Incidents were put first. Commit `ALWAYS` has the other choice.
+Incidents were put first. The other choice is to drop the first line of `Presence::follow_plan`.
 
 ### Incidents
 
@@ -155,13 +160,13 @@ p99 and cost, against `6f80804c`. The first five ran before relays beside consol
 | 15, hills | 5.5, 0.594 | 5.9, 0.554 |
 | 02, a peak under hills | 14.3, 0.510 | **19.0**, 0.482 |
 
-After the last, the pace under a hill was capped at the former 33. INC02
-
 A story also showed that the one bridge between two yards can take itself for a hill, with no plan in force, and part them. Such a node now stays a forwarder.
+
+Under a plan one seed's census of 400 nodes took 66 s, for a limit of 60, trickling through a few long queues. Such a node now tries again without a random wait. The median of eight seeds fell from 44 to 42 s and the worst to 58, which is within chance.
 
 ## What is left
 
-1. The plan does not size a hill's claim. Ten slots carry about 22 a second, and the status then names too high a rate.
+1. The plan does not size a hill's claim. Ten slots carry about 22 a second.
 2. One set of slots for weak links that suits every load.
 3. Consoles that buy slots at the plan's prices, and an admission that does not swing.
 4. Nothing of the game is deleted: it still serves start-up, crowds, consoles, and weak links at a moderate load.

@@ -38,11 +38,28 @@ SEEDED_STORY(ReceiptStory, AfterABurstOfCommandsToAllRelaysTheAirFallsQuiet) {
         mesh.run_for(1s);
     }
     figure("confirmed_s", seconds_until(mesh, [&] { return are_all_confirmed(mesh); }));
-    mesh.run_for(30s);
-    std::size_t frames = 0;
-    mesh.on_air = [&](const AirRecord& record) { frames += record.purpose == Purpose::unicast ? 1 : 0; };
-    mesh.run_for(10s);
-    figure("unicasts_in_10_s", static_cast<double>(frames));  // the idle bound of 0.1 a second
+    // The mesh orders a message of its own after an idle minute, or to move a voter. Its collection takes
+    // unicasts too, so the seconds around it are left out.
+    std::vector<double> frames;
+    std::vector<std::uint64_t> ordered;
+    mesh.on_air = [&](const AirRecord& record) {
+        frames.back() += record.purpose == Purpose::unicast ? 1 : 0;
+    };
+    for (int second = 0; second < 43; ++second) {
+        frames.push_back(0);
+        mesh.run_for(1s);
+        ordered.push_back(mesh.host(node(1)).order().watermarks().commit_point.messages);
+    }
+    double quiet_frames = 0;
+    int quiet_s = 0;
+    for (std::size_t second = 30; second < 40; ++second) {
+        if (ordered[second - 3] == ordered[second + 3]) {
+            quiet_frames += frames[second];
+            ++quiet_s;
+        }
+    }
+    ASSERT_GT(quiet_s, 0);
+    figure("unicasts_in_10_s", 10 * quiet_frames / quiet_s);  // the idle bound of 0.1 a second
 }
 
 TEST(ReceiptStory, TheStateComesWithNoCensusWhetherItIsToldBeforeOrAfterTheOutcome) {

@@ -18,6 +18,7 @@ constexpr Duration inward_hop = 1000ms;
 constexpr Duration window_per_neighbour = 40ms;
 constexpr Duration retry_gap = 300ms;
 constexpr int tries_per_parent = 3;
+constexpr std::size_t long_queue = 40;  // answers
 constexpr int turns_before_detour = 3;
 // Where every link is a neck, a detour leads to the line's far end and back.
 constexpr int neck_turns_before_detour = 10;
@@ -257,6 +258,10 @@ void CensusRound::send_batch(Instant now, CensusPiggyback& rider) {
     rider.answers = batch_;
     rider.serial = serial_;
     batch_due_ = now + retry_gap + random_.between({}, window_ * std::min(tries_, 2 * tries_per_parent) / 4);
+    // Few nodes have a long queue, so they need not spread their tries, and the whole census waits for them.
+    if (waiting_.size() >= long_queue && tries_ < 2 * tries_per_parent) {
+        batch_due_ = now + retry_gap;
+    }
     *batch_due_ += pause_after(++tries_ - quick_tries);
     if (has_given_up()) {
         batch_due_.reset();

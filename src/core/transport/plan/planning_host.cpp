@@ -13,12 +13,19 @@ namespace {
 // Real coding and feedback get this share of what a plan brings its median node.
 constexpr float planned_yield = 0.72F;
 
-int pace_of(const Rating& rating, std::span<const SurveyedNode> survey) {
-    // A narrow cut, or a hill's one supplier, forbids a faster pace than with no plan. It asks for no slower
-    // one, since the queue of a short peak had better stand there than at every console.
-    const bool has_hill = std::ranges::any_of(
-        survey, [](const SurveyedNode& node) { return (node.barred & claimed_slots) == claimed_slots; });
-    const float pace_max = std::max(clean_links.pace_max, has_hill ? 0 : rating.rate);
+// A plan gains nothing yet on weak links or under a hill, and slowed some incidents there. On weak links it
+// can carry a quarter more, so lift this once its slots suit every load, and it sizes a hill's claim
+// (journal/slot-planner.md).
+bool suits_a_plan(const FieldModel& field) {
+    return field.doubt == 0 && std::ranges::none_of(field.nodes, [](const FieldModel::Node& node) {
+               return (node.barred & claimed_slots) == claimed_slots;
+           });
+}
+
+int pace_of(const Rating& rating) {
+    // A narrow cut forbids a faster pace than with no plan. It asks for no slower one, since the queue of a
+    // short peak had better stand there than at every console.
+    const float pace_max = std::max(clean_links.pace_max, rating.rate);
     return std::min(planned_pace_max,
                     static_cast<int>(std::lround(std::min(pace_max, planned_yield * rating.usual_rate))));
 }
@@ -27,9 +34,12 @@ int pace_of(const Rating& rating, std::span<const SurveyedNode> survey) {
 
 PlannedField plan_field(std::span<const SurveyedNode> survey, const std::stop_token& stop) {
     const FieldModel field = model_field(survey);
+    if (!suits_a_plan(field)) {
+        return {};
+    }
     const SlotPlan planned = plan_slots(field, planning_work_max, stop);
     const Rating& rating = planned.rating;
-    FieldPlan plan{.summary = {.pace = pace_of(rating, survey),
+    FieldPlan plan{.summary = {.pace = pace_of(rating),
                                .narrowest = rating.behind.empty() ? no_node : rating.behind.front(),
                                .behind = rating.behind.size()}};
     for (int node = 0; node < field.size(); ++node) {

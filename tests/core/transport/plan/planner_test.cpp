@@ -48,8 +48,8 @@ Site scattered(int count, double exponent, Seed seed) {
     Site site{count};
     std::vector<std::pair<double, double>> places;
     for (int one = 1; one <= count; ++one) {
-        const auto [x, y] =
-            places.emplace_back(std::pair{side * random.fraction(), side * random.fraction()});
+        const double east = side * random.fraction();
+        const auto [x, y] = places.emplace_back(east, side * random.fraction());
         for (int other = 1; other < one; ++other) {
             const double distance = std::hypot(x - places[other - 1].first, y - places[other - 1].second);
             const double signal_db =
