@@ -31,7 +31,7 @@ PlanSummary read_plan_summary(BitReader& in) {
             .planner = static_cast<NodeId>(in.bits(node_bits)),
             .pace = static_cast<int>(in.bits(pace_bits)),
             .narrowest = static_cast<NodeId>(in.bits(node_bits)),
-            .behind = in.number_up_to(1U << node_bits),
+            .behind = static_cast<std::size_t>(in.number_up_to(1U << node_bits)),
             .is_outdated = in.flag()};
 }
 
