@@ -10,6 +10,7 @@ import pytest
 import yaml
 from concurrent_tries import send_at_once
 from live_mesh import PATIENCE_S, LiveMesh, eventually, private_address
+from test_slot_plan import planned_field
 
 OPENAPI_SCHEMA = Path("/usr/share/openapi-specification/schemas/v3.0/schema.json")
 
@@ -77,12 +78,15 @@ class Client:
         schema = response["content"][answer.headers.get_content_type()]["schema"]
         self.called.add(route)
         if schema.get("type") != "string":
-            for line in answer.lines:
-                jsonschema.Draft4Validator(schema).validate(line)
-            for each in schema.get("anyOf", [schema]):
-                self.promised[json.dumps(each)] = fields_in_schema(each)
-                self.seen.setdefault(json.dumps(each), set()).update(fields_in(answer.lines))
+            self.check(schema, answer.lines)
         return answer
+
+    def check(self, schema, lines):
+        for line in lines:
+            jsonschema.Draft4Validator(schema).validate(line)
+        for each in schema.get("anyOf", [schema]):
+            self.promised[json.dumps(each)] = fields_in_schema(each)
+            self.seen.setdefault(json.dumps(each), set()).update(fields_in(lines))
 
     def unseen_fields(self):
         return {field for schema, fields in self.promised.items() for field in fields - self.seen[schema]}
@@ -147,4 +151,8 @@ def test_every_answer_fits_it_and_every_field_of_it_is_answered(named_mesh, oper
     for node in named_mesh.nodes[1:]:
         node.kill()
     eventually(lambda: call(console, "GET", "/v1/status").json["pause"])
+    with planned_field(named_mesh.program, tmp_path / "overtaking") as status:
+        eventually(lambda: "narrowest before" in status())
+        call.check(operations["GET", "/v1/status"]["responses"]["200"]["content"]["application/json"]["schema"],
+                   [json.loads(status("--json"))])
     assert call.called == set(operations) and not call.unseen_fields()
