@@ -183,3 +183,9 @@ Every change to an existing test, checker or limit up to `57ab73f0` was read as 
 | `test_events.py` resumes by cursor | as strict: it follows the cure, and two tests were added |
 | `Borrowing`'s fixture first sends eight commands a second | it follows a new rule, and a new test holds the other side. No assertion went, but one now skips a clock first |
 | `FrameHead`, `SavedSchedule`, the layers, and the search's rival plans | stricter: each only gains the plan. Seeds of known bugs draw no rival plan |
+
+`ReceiptStory.AfterABurstOfCommandsToAllRelaysTheAirFallsQuiet` now leaves out the six seconds around each ordered message (`527140fd`). A second reader counted unicasts by the second on its eight seeds.
+The old test was wrong. Each seed orders one message in those 43 s, which takes 163 to 280 unicasts. On two seeds it fell in the window, which allows 132 and is meant to catch circling receipts. Without it, seven windows have no unicast, and one has 72.
+
+The new test is **looser**. It holds lasting traffic to the same rate, but judges only 4 and 5 of the 10 s on those two seeds, and one second would do. It limits neither the number of such messages nor their cost.
+Its row also keeps the old measure's miss, which lets a seed other than the first reach 386. To be as strict, it should run on until it has counted ten quiet seconds, and lose the miss.
