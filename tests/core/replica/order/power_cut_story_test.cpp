@@ -330,6 +330,62 @@ TEST_F(OrderPowerCuts, AVoterThatNeverCameBackIsNotCountedAsSpare) {
     EXPECT_EQ(mesh.status(post).voters_to_spare, 3);
 }
 
+// The idle console testifies below the proposal's cut, so only the proposal's own ends show that it can be
+// filled. A new decision would revive the void command, at the index where the relay has the later one.
+TEST(OrderSavedProposal, IsRepeatedThoughAnIdleConsoleTestifiesBelowItsCut) {
+    constexpr std::size_t dropped = 0;
+    constexpr std::size_t busy = 1;
+    constexpr std::size_t idle = 2;
+    constexpr std::size_t relay = 3;
+    constexpr std::size_t first_voter = 4;
+    Mesh mesh{{.nodes = first_voter + 9, .consoles = 3, .founders = 9}, Seed{1}};
+    ASSERT_TRUE(mesh.run_until_admitted());
+    mesh.run_for(5s);
+    const ViewNumber view = mesh.status(relay).view;
+    std::map<std::size_t, Disk> old_cards;
+    for (std::size_t voter = first_voter; voter < mesh.size(); ++voter) {
+        old_cards[voter] = mesh[voter].disk;
+    }
+
+    const Serial voided = mesh.submit(dropped);
+    mesh.work(dropped);
+    mesh.crash(dropped);
+    ASSERT_TRUE(mesh[dropped].disk.state.queue.at(0).id);
+    mesh.run_for(1s);
+    const Serial kept = mesh.submit(busy);
+    ASSERT_TRUE(mesh.run_until(9s, [&] {
+        for (const std::size_t console : {busy, idle}) {
+            mesh[console].deaf = mesh[console].disk.records.contains("order/proposal");
+        }
+        return !mesh[relay].disk.state.log.empty();
+    }));
+    ASSERT_THAT(mesh[relay].disk.state.log, ElementsAre(kept));
+    ASSERT_EQ(mesh.status(relay).view, view + 1);
+    ASSERT_EQ(mesh.status(busy).view, view);
+    ASSERT_EQ(mesh.status(idle).view, view);
+
+    for (std::size_t node = 0; node < mesh.size(); ++node) {
+        mesh.crash(node);
+    }
+    for (const auto& [voter, card] : old_cards) {
+        mesh[voter].disk = card;
+        mesh.boot(voter);
+    }
+    mesh.run_for(5s);  // their promises now outrank the proposal
+    for (const std::size_t console : {dropped, busy, idle}) {
+        mesh[console].deaf = false;
+        mesh.boot(console);
+    }
+    ASSERT_TRUE(mesh.run_until_accepted(voided, 90s));  // stamped again
+
+    mesh.boot(relay);
+    EXPECT_TRUE(mesh.run_until(30s, [&] { return mesh.is_caught_up(); }));
+    for (std::size_t node = 0; node < mesh.size(); ++node) {
+        EXPECT_THAT(mesh[node].host->state().log, ElementsAre(kept, voided)) << node;
+        EXPECT_THAT(mesh.status(node).alarms, IsEmpty()) << node;
+    }
+}
+
 // The rest mark where the fault model ends. tests/sim has the alarms that follow, at whole nodes.
 
 // All that know of the command are silent or have older disks, so the rest cannot tell that it ever existed.
