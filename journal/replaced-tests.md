@@ -189,3 +189,5 @@ The old test was wrong. Each seed orders one message in those 43 s, which takes 
 
 The new test is **looser**. It holds lasting traffic to the same rate, but judges only 4 and 5 of the 10 s on those two seeds, and one second would do. It limits neither the number of such messages nor their cost.
 Its row also keeps the old measure's miss, which lets a seed other than the first reach 386. To be as strict, it should run on until it has counted ten quiet seconds, and lose the miss.
+
+The story of quiet air now counts ten quiet seconds, and has lost its miss, as that reading asked.

@@ -59,3 +59,5 @@ All the cures together, at `0c4101f3` against three commits before. One run each
 | a post of twelve on a planned drop | 5.2 s, 0.560 | **10.9 s**, 0.579 |
 
 The last is the jam at a post, after which the order stood for 10 s. Why it stood so long was not traced. No target for light load is met by these changes.
+
+Quicker tries of long census queues redrew the warm-up of the minute at three a second, and its fourth seed then cost 0.609. They now spare the census of identities, which restores the earlier draw. That is no cure: a minute at this rate can pass 0.6.

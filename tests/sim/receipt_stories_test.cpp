@@ -45,21 +45,21 @@ SEEDED_STORY(ReceiptStory, AfterABurstOfCommandsToAllRelaysTheAirFallsQuiet) {
     mesh.on_air = [&](const AirRecord& record) {
         frames.back() += record.purpose == Purpose::unicast ? 1 : 0;
     };
-    for (int second = 0; second < 43; ++second) {
+    for (int second = 0; second < 58; ++second) {
         frames.push_back(0);
         mesh.run_for(1s);
         ordered.push_back(mesh.host(node(1)).order().watermarks().commit_point.messages);
     }
     double quiet_frames = 0;
     int quiet_s = 0;
-    for (std::size_t second = 30; second < 40; ++second) {
+    for (std::size_t second = 30; second < 55 && quiet_s < 10; ++second) {
         if (ordered[second - 3] == ordered[second + 3]) {
             quiet_frames += frames[second];
             ++quiet_s;
         }
     }
-    ASSERT_GT(quiet_s, 0);
-    figure("unicasts_in_10_s", 10 * quiet_frames / quiet_s);  // the idle bound of 0.1 a second
+    ASSERT_EQ(quiet_s, 10);
+    figure("unicasts_in_10_s", quiet_frames);  // the idle bound of 0.1 a second
 }
 
 TEST(ReceiptStory, TheStateComesWithNoCensusWhetherItIsToldBeforeOrAfterTheOutcome) {

@@ -259,7 +259,8 @@ void CensusRound::send_batch(Instant now, CensusPiggyback& rider) {
     rider.serial = serial_;
     batch_due_ = now + retry_gap + random_.between({}, window_ * std::min(tries_, 2 * tries_per_parent) / 4);
     // Few nodes have a long queue, so they need not spread their tries, and the whole census waits for them.
-    if (waiting_.size() >= long_queue && tries_ < 2 * tries_per_parent) {
+    // Nobody waits for a census of identities.
+    if (!call_.only_identities && waiting_.size() >= long_queue && tries_ < 2 * tries_per_parent) {
         batch_due_ = now + retry_gap;
     }
     *batch_due_ += pause_after(++tries_ - quick_tries);
