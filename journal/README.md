@@ -170,6 +170,7 @@ Older topics say *parcel* for message, *piece* for fragment, *mark* for watermar
 | [A second reading of the replaced tests](replaced-tests.md) | The easings were in tests that kept their names. Two failed once restored. |
 | [What the cures cost](cost-of-the-cures.md) | They made an incident 5% dearer and a tenth slower, mostly because new fields stopped settling after 25 s. That is mended. |
 | [What the speed work gained](what-the-speed-work-gained.md) | Incidents deliver 14% sooner and confirm 28% sooner, at the same cost. The slowest did not move. |
+| [What plans and quick views gained](what-plans-and-quick-views-gained.md) | A dead console stalls about half as long, and scattered `sinr` fields are quicker. The median incident hardly moved, and some got much worse. |
 
 ## The code
 
