@@ -15,13 +15,17 @@ function unseenEvents() {
   return events.filter(({ id }) => !seen.has(id));
 }
 
+function keep(lines) {
+  const ids = new Set(lines.map(({ id }) => id));
+  events = [...events.filter(({ id }) => !ids.has(id)), ...lines.map((line) => ({ ...line, at: Date.now() }))].slice(-KEPT_MAX);
+}
+
 export async function refreshEvents(status) {
   if (source !== `${status.mesh} ${status.node}`) {
     [source, events] = [`${status.mesh} ${status.node}`, []];
   }
   const lines = status.role === "console" ? await call(`v1/events${events.length > 0 ? `?after=${events.at(-1).cursor}` : ""}`) : [];
-  const ids = new Set(lines.map(({ id }) => id));
-  events = [...events.filter(({ id }) => !ids.has(id)), ...lines.map((line) => ({ ...line, at: Date.now() }))].slice(-KEPT_MAX);
+  keep(lines);
 }
 
 export function markEventsSeen() {
