@@ -241,7 +241,22 @@ void await_whole_log(OrderDesk& desk, Output& output) {
     }
 }
 
+// Until the console has every record that the mesh had at `since`. Its `caught_up` speaks only of its start,
+// and a cut takes a while to show as a pause. False if time runs out.
+bool await_records(std::chrono::steady_clock::time_point since, OrderDesk& desk, Output& output) {
+    auto asked = since;  // the next status is no older
+    const auto has_them = [&] {
+        const std::chrono::duration<double> passed =
+            std::exchange(asked, std::chrono::steady_clock::now()) - since;
+        const nlohmann::json& age = desk.status().at("evidence_age_s");
+        return desk.status().at("caught_up") == true && !age.is_null() &&
+               age.get<double>() < passed.count() && desk.records().is_whole;
+    };
+    return desk.wait_until(has_them, output);
+}
+
 ExitCode revoke(const RevokeOptions& options, Output& output) {
+    const auto began = std::chrono::steady_clock::now();
     OrderDesk desk{options.desk};
     const MeshRecords records = desk.records();
     Register informed = desk.known();
@@ -251,7 +266,7 @@ ExitCode revoke(const RevokeOptions& options, Output& output) {
     if (!nodes.empty() && !options.despite_gap) {
         await_whole_log(desk, output);
     }
-    const Register at_signing = sign(options, desk, nodes);
+    Register at_signing = sign(options, desk, nodes);
     AdminHistory history = at_signing.history;
     std::set<NodeId> others = voided_after(history, desk.status().at("orders").at("count"));
     std::erase_if(others, [&](NodeId node) { return std::ranges::count(nodes, node) > 0; });
@@ -259,11 +274,28 @@ ExitCode revoke(const RevokeOptions& options, Output& output) {
         output.note(fmt::format("Orders count in sequence, so this also ends the old bundles of {}.",
                                 listed(std::vector<NodeId>{others.begin(), others.end()})));
     }
-    bool is_through = desk.see_through(history, false, output);
     std::string obstacle;
-    if (is_through && !desk.uses_newest_key(history)) {
+    const auto carry_out = [&] {
+        if (!desk.see_through(history, false, output)) {
+            return false;
+        }
+        if (desk.uses_newest_key(history)) {
+            return true;
+        }
         obstacle = prepare_key(options, desk, output);
-        is_through = obstacle.empty() && desk.see_through(history, true, output);
+        return obstacle.empty() && desk.see_through(history, true, output);
+    };
+    bool is_through = carry_out();
+    // Only the mesh's records tell who has been replaced, and this console may have lacked some.
+    if (is_through && nodes.empty() && !options.new_key) {
+        if (!await_records(began, desk, output)) {
+            throw CommandFailure(ExitCode::undecided,
+                                 "This console may lack the mesh's latest records, so a replaced unit may be "
+                                 "STILL IN. Run this again with a longer --timeout, or at another console");
+        }
+        at_signing = sign(options, desk, nodes);
+        history = at_signing.history;
+        is_through = carry_out();
     }
     // Nobody can tell whether these are named for the old unit's sake, or the new one's.
     std::vector<NodeId> reissued = nodes;

@@ -189,3 +189,16 @@ def test_a_mesh_that_has_lost_most_of_its_voters_goes_on_by_order(mesh, order):
     assert sorted(answer["voters"]) == [1, 2, 3]
     console.send(b"after")
     assert mesh.relays[0].texts(3) == ["before", "during", "after"]
+
+
+def test_a_console_that_lags_does_not_call_a_replaced_unit_shut_out(mesh, order):
+    base, lagging = mesh.consoles
+    lagging.send(b"in touch", wait="delivered")
+    for node in (base, *mesh.relays):
+        node.stop()
+    # The medium holds the nodes' clocks for a moment when one of them leaves.
+    eventually(lambda: (age := lagging.status()["evidence_age_s"]) is None or age > 5)
+    assert "STILL IN" in order("revoke", lagging, code=4, timeout=1).stderr
+    lagging.stop()
+    lagging.start()
+    assert "STILL IN" in order("revoke", lagging, code=4, timeout=1).stderr
