@@ -299,3 +299,39 @@ def test_geojson_of_more_units_than_one_part_holds_and_with_no_places(make_mesh)
     console = make_mesh(consoles=1, relays=63).consoles[0]
     console.start()
     assert {node: each["geometry"] for node, each in features_at(console).items()} == dict.fromkeys(range(1, 65))
+
+
+def test_a_tap_goes_to_the_unit_that_has_the_name_now_and_the_page_follows_a_rename(site, browser, emberline, tmp_path):
+    open_board(browser, site[1])
+    await_text(browser, row(2), "gate-2")
+    press(browser, row(2))
+    browser.execute_script("""const real = window.fetch;
+        const thawed = new Promise((thaw) => { window.thaw = thaw; });
+        window.fetch = (path, options) =>
+          (options.method === "POST" ? real(path, options) : thawed.then(() => real(path, options)));""")
+    (tmp_path / "nodes.csv").write_text(SITE.replace("2,gate-2", "2,gate-7").replace("7,gate-7", "7,gate-2"))
+    subprocess.run([emberline, "provision", "nodes.csv", "--out", "bundles", "--rename", "--data", site[1].data],
+                   cwd=tmp_path, check=True)
+    press(browser, "#actions [value=open]")
+    sent = eventually(lambda: [each for each in site[1].call("GET", "/v1/commands").lines
+                               if each.get("text") == "open" and each["receipts"]])
+    assert [receipt["target"] for receipt in sent[0]["receipts"]] == [7]
+    browser.execute_script("window.thaw()")
+    await_text(browser, row(2), "gate-7")
+    assert not text_of(browser, "#chosen")
+
+
+def test_a_double_tap_is_one_command_though_the_console_answers_between(site, browser):
+    open_board(browser, site[1])
+    press(browser, row(4))
+    await_text(browser, "#actions", "Sound")
+    assert browser.execute_async_script("""const [answer] = arguments;
+        const real = window.fetch;
+        let posts = 0;
+        window.fetch = async (path, options) =>
+          (path.startsWith("v1/commands") && options.method === "POST"
+            ? (posts += 1, { ok: true, text: async () => "" }) : real(path, options));
+        const tap = () => document.querySelector("#actions [value=sound]").click();
+        setTimeout(() => (tap(), setTimeout(() => answer(posts))), 200);
+        tap();""") == 1
+    eventually(lambda: texts_of(browser, "#actions [value=sound]:enabled"))

@@ -3,7 +3,7 @@
 import { actionIn, actionsOf, actionsWith, countOf, kindsOf, standsBy } from "./kinds.js";
 import { byId, capital, element, show } from "./page.js";
 
-const DOUBLE_TAP_MS = 600; // its button may appear under the finger
+export const DOUBLE_TAP_MS = 600; // its button may appear under the finger
 
 export function ask(question, yes) {
   const dialog = byId("asking");

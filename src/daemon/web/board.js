@@ -1,13 +1,13 @@
 // The first screen: the map, the zones, the units, and what can be done with the one that is chosen.
 
-import { isMeant } from "./ask.js";
+import { DOUBLE_TAP_MS, isMeant } from "./ask.js";
 import { TONES, isLow } from "./condition.js";
 import { actionsOf, countOf, hasPosition, sideOf, wordFor } from "./kinds.js";
 import { checkLinks, knownLinks, partnersOf, showLinks } from "./links.js";
 import { bringIntoView, showMap, startMap } from "./map.js";
 import { crewRows, drawOutcome, isUnseenLoss, markSeen, outcomeOf } from "./outcome.js";
 import { byId, capital, element, factsOf, show, spanOf } from "./page.js";
-import { nameOf } from "./roster.js";
+import { nameOf, targetFor } from "./roster.js";
 import { isInFlight, sendNew } from "./rows.js";
 import { onClickInList } from "./sent.js";
 import { ageNow, allUnits, allZones, membersOf, unitWith, wantedOf } from "./units.js";
@@ -23,7 +23,8 @@ export const chosenNode = () => chosen.node;
 
 const button = (className, value, ...children) => Object.assign(element("button", className, ...children), { value });
 const chosenUnits = () => (chosen.zone ? membersOf(chosen.zone) : [unitWith(chosen.node)].filter(Boolean));
-const chosenTarget = () => (chosen.zone ? `zone:${chosen.zone}` : String(chosen.node));
+const chosenTarget = () => (chosen.zone ? `zone:${chosen.zone}` : targetFor(chosen.node));
+const isHeldBack = ({ sent, justSent }, text) => isInFlight(sent) || justSent === text;
 
 function ago(unit, age) {
   return age === null ? "" : `${spanOf(Math.ceil(ageNow(unit, age)))} ago`;
@@ -124,6 +125,9 @@ function factsOfChosen(items) {
 }
 
 function showChosen(items, status, answers) {
+  if (chosen.node && ![String(chosen.node), chosenTarget()].includes(chosen.target)) {
+    chosen = {}; // renamed, so its buttons must not stay under a finger
+  }
   const units = chosenUnits();
   byId("chosen").hidden = units.length === 0;
   if (units.length === 0) {
@@ -136,7 +140,7 @@ function showChosen(items, status, answers) {
   show("actions", ...[...new Set(units.map(actionsOf))].filter(Boolean).sort((one, other) => one.safe.localeCompare(other.safe))
     .flatMap((actions) => Object.entries(actions).map(([side, action]) => {
       const whom = chosen.zone ? ` ${countOf(units.filter((unit) => actionsOf(unit) === actions))}` : "";
-      return Object.assign(button(side, action, capital(action) + whom), { disabled: isInFlight(chosen.sent) });
+      return Object.assign(button(side, action, capital(action) + whom), { disabled: isHeldBack(chosen, action) });
     })));
 }
 
@@ -166,6 +170,7 @@ export function showBoard(items, status, answers, doubt) {
 
 function choose(next) {
   chosen = next;
+  chosen.target = chosenTarget();
   show("chosen-problem");
   byId("other").reset();
   redraw();
@@ -173,14 +178,25 @@ function choose(next) {
   bringIntoView(chosenUnits());
 }
 
+// The console may answer between the two halves of a double tap.
+function holdBack(card, text) {
+  card.justSent = text;
+  clearTimeout(card.timer);
+  card.timer = setTimeout(() => {
+    card.justSent = null;
+    redraw();
+  }, DOUBLE_TAP_MS);
+}
+
 async function send(text) {
   const [mine, targets] = [chosen, chosenTarget()];
-  if (isInFlight(mine.sent) || !text.trim() || !await isMeant(text, chosenUnits(), chosen.zone)) {
+  if (isHeldBack(mine, text) || !text.trim() || !await isMeant(text, chosenUnits(), chosen.zone)) {
     return;
   }
   show("chosen-problem");
   const answer = sendNew(new URLSearchParams({ targets }), text);
   [mine.sent] = crewRows();
+  holdBack(mine, text);
   byId("other").reset();
   redraw();
   const refusal = await answer;

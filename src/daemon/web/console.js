@@ -11,7 +11,7 @@ import { crewRows, outcomeOf } from "./outcome.js";
 import { Refusal, byId, call, element, show } from "./page.js";
 import { forgetRoster, loadRoster } from "./roster.js";
 import { onClickInList, refreshSent } from "./sent.js";
-import { allUnits, forgetEarlierCommands, isTableFresh, refreshUnits, tableFailure } from "./units.js";
+import { allUnits, forgetEarlierCommands, isTableFresh, refreshUnits, tableFailure, tableLabels } from "./units.js";
 
 const POLL_MS = 400;
 const FIRST_POLL_MS = 100;
@@ -113,7 +113,7 @@ async function refresh() {
     const [next] = await call("v1/status");
     newest = next;
     // A part that fails must not keep the others from showing the truth.
-    const parts = await Promise.allSettled([loadRoster(next.roster_revision)]);
+    const parts = await Promise.allSettled([loadRoster(`${next.roster_revision} ${next.orders?.count} ${tableLabels()}`)]);
     takeStatus(next, askedAt);
     drawIfRested();
     parts.push(...await Promise.allSettled([refreshSent(status), refreshEvents(status), !isOnBoard() && extendLog(status).then(showCondition)]));

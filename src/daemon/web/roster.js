@@ -12,6 +12,14 @@ export const nameOf = (node) => names.get(node) || `node ${node}`;
 export const folded = (name) => name.normalize("NFKC").split(/[\s_-]/).filter(Boolean).join("-");
 export const mayBeName = (text) => !hasLoaded || [...names.values()].some((name) => folded(name) === folded(text));
 
+// The name that the page shows, since the console may know that it has passed to another unit. The id stands in
+// for one that the console would read as something else.
+export function targetFor(node) {
+  const name = names.get(node);
+  const isClear = name && !/^\d+$|^zone:|,/i.test(name) && [...names.values()].filter((each) => each === name).length === 1;
+  return isClear ? name : String(node);
+}
+
 async function fetchRoster() {
   const units = await call("v1/roster");
   names = new Map(units.filter((unit) => unit.name).map((unit) => [unit.node, unit.name]));

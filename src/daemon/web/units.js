@@ -17,6 +17,7 @@ let units = new Map();
 let zones = new Map();
 let kindsIn = new Map(); // by zone
 let table = null; // when it was asked for, how long that took, and the log's end by then
+let labels = ""; // changes with any name or zone in the table
 let failure = null;
 const earlier = new Map(); // by unit: its own last command, where a later one was not for it
 const reports = new Map(); // by unit: the last that the table has shown
@@ -26,6 +27,7 @@ export const unitWith = (node) => units.get(node);
 export const allZones = () => zones;
 export const membersOf = (zone) => (zones.get(zone) || []).map(unitWith);
 export const tableFailure = () => failure;
+export const tableLabels = () => labels;
 export const tableThrough = () => table?.through;
 
 // The wall's clock, since the other one stops while a phone sleeps.
@@ -81,6 +83,7 @@ async function readTable(status) {
   const at = Date.now();
   units = new Map(await read(""));
   table = { at, took: Date.now() - at, through: status.delivered, isWhole: status.first_index === 1 };
+  labels = JSON.stringify(allUnits().map((unit) => [unit.node, unit.name, unit.zones]));
   zones = new Map();
   for (const unit of units.values()) {
     unit.zones.forEach((zone) => (zones.get(zone) || zones.set(zone, []).get(zone)).push(unit.node));
