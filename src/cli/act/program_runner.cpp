@@ -105,6 +105,8 @@ std::string failure_of(int status) {
 std::string keep(std::vector<std::string> words, std::string_view payload,
                  std::chrono::duration<double> limit, std::uint32_t mark) {
     setsid();
+    // A launcher may have left it ignored, and the kernel then discards how a child has ended.
+    std::ignore = std::signal(SIGCHLD, SIG_DFL);
     sigset_t all{};
     sigfillset(&all);
     pthread_sigmask(SIG_SETMASK, &all, nullptr);  // it bears the runner's name, and must outlive it

@@ -1,6 +1,9 @@
 #include "cli/act/topic.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <array>
 #include <boost/algorithm/string.hpp>
 #include <nlohmann/json.hpp>
 
@@ -30,16 +33,49 @@ std::string_view take(std::string_view& text, std::size_t end) {
     return taken;
 }
 
+bool starts_with_digit(std::string_view text) {
+    return text.find_first_of("0123456789") == 0;
+}
+
+bool starts_with_number(std::string_view text) {
+    take(text, text.find_first_not_of("+-.,"));
+    return starts_with_digit(text);
+}
+
+// A plain name has no dash at its start, but a number must keep its sign.
+std::string plain_action(std::string_view typed) {
+    constexpr std::array dashes{"-"sv, "\ufe63"sv, "\uff0d"sv};  // all that fold to the first
+    const std::string_view word = trimmed(typed);
+    const std::string plain = plain_name(word);
+    const bool has_dash =
+        std::ranges::any_of(dashes, [&](std::string_view dash) { return word.starts_with(dash); });
+    return fmt::format("{}{}", has_dash && starts_with_number(plain) ? "-" : "", plain);
+}
+
+// Removes the punctuation after it too, but for the point of a number such as ".5".
+std::string take_word(std::string_view& text, std::size_t end) {
+    const std::string_view word = take(text, end);
+    std::size_t next = std::min(text.find_first_not_of(word_ends), text.size());
+    if (next > 0 && starts_with_digit(text.substr(next)) && starts_with_number(text.substr(next - 1))) {
+        --next;
+    }
+    take(text, next);
+    return plain_action(word.substr(0, word.find_last_not_of(word_ends) + 1));
+}
+
 std::string take_word(std::string_view& text) {
     take(text, text.find_first_not_of(blanks));
     // Only a colon may join it to the next, so that "open.gate-9" is no "open".
-    const std::string_view word = take(text, std::min(text.find_first_of(blanks), text.find(':')));
-    take(text, text.find_first_not_of(word_ends));
-    return plain_name(word.substr(0, word.find_last_not_of(word_ends) + 1));
+    return take_word(text, std::min(text.find_first_of(blanks), text.find(':')));
+}
+
+// A colon does not end a number, so that "12:30" is no "12".
+std::string take_action(std::string_view& text) {
+    return starts_with_number(text) ? take_word(text, text.find_first_of(blanks)) : take_word(text);
 }
 
 std::string checked_word(std::string_view typed) {
-    std::string word = plain_name(typed);
+    std::string word = plain_action(typed);
     if (word.empty() || short_text_fault(word) ||
         trimmed(typed).find_first_of(word_ends) != std::string::npos ||
         word.find_first_of("/{") != std::string::npos) {
@@ -95,6 +131,23 @@ void take_turn(Request& request, const Schedule& schedule, const std::vector<std
     }
 }
 
+// Whether the words after an unsafe position are meant as start times, even if they are mistyped.
+// With no list of actions, a pair such as "ramp=5" is the program's own.
+bool means_schedule(std::string_view text, const Topic& topic, const std::vector<std::string>& unit_names) {
+    while (text.find('=') != std::string_view::npos) {
+        const std::string before = fmt::format("-{}", plain_name(take(text, text.find('='))));
+        take(text, text.find_first_not_of(blanks, 1));
+        const auto is_named = [&](const std::string& name) {
+            return !name.empty() && before.ends_with(fmt::format("-{}", plain_name(name)));
+        };
+        if (before.ends_with(any_unit) || std::ranges::any_of(unit_names, is_named) ||
+            (!topic.actions.empty() && starts_with_number(text))) {
+            return true;
+        }
+    }
+    return false;
+}
+
 Request request_for(std::string action, bool names_topic, const Topic& topic) {
     const bool is_listed = std::ranges::count(topic.actions, action) > 0;
     if (!is_listed && !names_topic) {
@@ -117,7 +170,7 @@ Request read_json(const nlohmann::json& object, const Topic& topic,
     if (!name.empty() && name != topic.name) {
         return {.claim = Request::Claim::other};
     }
-    Request request = request_for(plain_name(action.get<std::string>()), !name.empty(), topic);
+    Request request = request_for(plain_action(action.get<std::string>()), !name.empty(), topic);
     if (const nlohmann::json start = object.value("start_s", nlohmann::json{}); !start.is_null()) {
         take_turn(request, schedule_of(start), unit_names);
     }
@@ -127,7 +180,7 @@ Request read_json(const nlohmann::json& object, const Topic& topic,
 }  // namespace
 
 Topic Topic::declare(std::string_view name, std::string_view actions, std::string_view safe) {
-    Topic topic{.name = checked_word(name), .safe = safe.empty() ? "" : checked_word(safe)};
+    Topic topic{.name = plain_name(checked_word(name)), .safe = safe.empty() ? "" : checked_word(safe)};
     if (!actions.empty()) {
         boost::split(topic.actions, actions, boost::is_any_of(","));
         std::ranges::transform(topic.actions, topic.actions.begin(), checked_word);
@@ -146,12 +199,18 @@ Request read_request(std::string_view payload, const Topic& topic,
     const std::string spaced = boost::replace_all_copy(std::string{payload}, "\u00a0", " ");
     std::string_view rest = spaced;
     std::string action = take_word(rest);
-    const bool names_topic = action == topic.name && std::ranges::count(topic.actions, action) == 0;
-    Request request = request_for(names_topic ? take_word(rest) : std::move(action), names_topic, topic);
-    if (topic.once && request.action != topic.safe && request.fault.empty() && !rest.empty()) {
-        take_turn(request, schedule_in(rest), unit_names);
+    const bool names_topic =
+        plain_name(action) == topic.name && std::ranges::count(topic.actions, action) == 0;
+    Request request = request_for(names_topic ? take_action(rest) : std::move(action), names_topic, topic);
+    if (!request.fault.empty() || rest.empty()) {
+        return request;
     }
-    return request;
+    Request timed = request;
+    take_turn(timed, schedule_in(rest), unit_names);
+    if (request.action == topic.safe) {  // no further words make that fail
+        return !topic.once && timed.start_s ? timed : request;
+    }
+    return topic.once || means_schedule(rest, topic, unit_names) ? timed : request;
 }
 
 }  // namespace emberline::act

@@ -35,7 +35,7 @@ struct Request {
 
 inline constexpr std::string_view not_understood = "not understood";
 
-// Text is "[TOPIC] ACTION ...", where an event's further words are start times: "siren-4=5 *=8". JSON is an
+// Text is "[TOPIC] ACTION ...", where the further words may be start times: "siren-4=5 *=8". JSON is an
 // object that may have "topic", "action" and "start_s". `unit_names` are the unit's id and name.
 [[nodiscard]] Request read_request(std::string_view payload, const Topic& topic,
                                    const std::vector<std::string>& unit_names);
