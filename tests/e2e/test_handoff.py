@@ -53,3 +53,9 @@ def test_the_condition_that_a_refusal_advises_holds_after_a_race(mesh):
     holder.log(2)
     advised = holder.submit("release", subject="sector-3").json["message"].split()[-1]
     assert holder.submit("release", subject="sector-3", if_quiet_since=advised).status == 200
+
+
+def test_a_blank_subject_is_refused_though_its_hand_off_has_waited_for_the_log(lone_console):
+    for condition in 0, 1000:
+        assert lone_console.submit("take", subject=" ", if_quiet_since=condition).refusal == (400, "invalid")
+    assert lone_console.send("hello")["index"] == 1

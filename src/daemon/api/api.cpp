@@ -4,7 +4,6 @@
 
 #include <nlohmann/json.hpp>
 
-#include "core/base/require.h"
 #include "core/service/console/command.h"
 #include "core/time/pace.h"
 #include "daemon/api/documents.h"
@@ -13,6 +12,7 @@
 #include "daemon/api/metrics.h"
 #include "daemon/api/page_files.h"
 #include "daemon/api/query_options.h"
+#include "daemon/http/bad_input.h"
 #include "table/text.h"
 
 namespace emberline {
@@ -115,13 +115,11 @@ std::vector<Api::Route> Api::make_routes() {
 }
 
 void Api::handle(const HttpRequest& request, const ExchangePointer& exchange) {
-    try {
+    refusing_bad_input(*exchange, [&] {
         std::optional<HttpResponse> answer =
             guard_request(request, host_names_, tokens_, console_page_files());
         answer ? exchange->reply(std::move(*answer)) : route(request, exchange);
-    } catch (const InputError& error) {
-        exchange->reply(error_response(HttpStatus::bad_request, "invalid", error.what()));
-    }
+    });
 }
 
 void Api::route(const HttpRequest& request, const ExchangePointer& exchange) {

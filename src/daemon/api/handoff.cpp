@@ -6,10 +6,10 @@
 #include <boost/asio/steady_timer.hpp>
 #include <nlohmann/json.hpp>
 
-#include "core/base/require.h"
 #include "daemon/api/cursor_check.h"
 #include "daemon/api/documents.h"
 #include "daemon/api/query_options.h"
+#include "daemon/http/bad_input.h"
 #include "daemon/http/inner_exchange.h"
 #include "modem/wall_clock.h"
 #include "table/text.h"
@@ -126,11 +126,7 @@ void check_and_submit(boost::asio::io_context& loop, const HandoffRoutes& routes
             return exchange->reply(std::move(*refusal));
         }
         request.unread_for += std::chrono::ceil<std::chrono::milliseconds>(WallClock::now() - began);
-        try {
-            routes.submit(request, exchange);
-        } catch (const InputError& error) {
-            exchange->reply(error_response(HttpStatus::bad_request, "invalid", error.what()));
-        }
+        refusing_bad_input(*exchange, [&] { routes.submit(request, exchange); });
     };
     read_holders(loop, routes.read_log, handoff.subject, on_end);
 }
@@ -146,8 +142,10 @@ void read_holders(boost::asio::io_context& loop, const HttpHandler& read_log, co
     const auto on_end = [holders, then = std::move(then)](std::optional<HttpResponse> refusal) {
         then(*holders, std::move(refusal));
     };
-    read_log({.method = "GET", .query = {{"from", "1"}, {"subject", subject}}},
-             make_inner_exchange(loop, on_line, on_end));
+    const ExchangePointer inner = make_inner_exchange(loop, on_line, on_end);
+    refusing_bad_input(*inner, [&] {
+        read_log({.method = "GET", .query = {{"from", "1"}, {"subject", subject}}}, inner);
+    });
 }
 
 void submit_with_handoff(boost::asio::io_context& loop, const HandoffRoutes& routes, HttpRequest request,

@@ -4,10 +4,12 @@
 #include <boost/asio/steady_timer.hpp>
 #include <sstream>
 
+#include "daemon/http/bad_input.h"
+
 namespace emberline {
 namespace {
 
-class InnerExchange final : public Exchange {
+class InnerExchange final : public Exchange, public std::enable_shared_from_this<InnerExchange> {
 public:
     InnerExchange(boost::asio::io_context& loop, std::function<void(std::string_view)> on_line,
                   std::function<void(std::optional<HttpResponse>)> on_end)
@@ -25,11 +27,12 @@ public:
 
     void after(std::chrono::milliseconds delay, std::function<void()> action) override {
         timer_.expires_after(delay);
-        timer_.async_wait([action = std::move(action)](boost::system::error_code error) {
-            if (!error) {
-                action();
-            }
-        });
+        timer_.async_wait(
+            [self = shared_from_this(), action = std::move(action)](boost::system::error_code error) {
+                if (!error) {
+                    refusing_bad_input(*self, action);
+                }
+            });
     }
 
     void set_bounded_as(std::string_view /*content_type*/) override {}
@@ -37,7 +40,10 @@ public:
     void stream(std::string lines, std::function<void()> on_sent) override {
         if (on_end_) {
             hand_over(lines);
-            boost::asio::post(timer_.get_executor(), std::move(on_sent));
+            boost::asio::post(timer_.get_executor(),
+                              [self = shared_from_this(), on_sent = std::move(on_sent)] {
+                                  refusing_bad_input(*self, on_sent);
+                              });
         }
     }
 
