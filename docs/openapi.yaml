@@ -548,7 +548,15 @@ components:
         if_quiet_since: {type: integer, format: int64, nullable: true}
         quiet_zones: {type: array, items: {type: integer, format: int64}}
         repeat_of: {type: integer, format: int64, nullable: true, description: "Only with the verdict repeat: the index of the first try, or null if an urgent command cancelled that."}
-        by_name: {type: boolean, description: "Its sender gave a target's name."}
+        by_name: {type: boolean, description: "Its sender gave a target's name, or a list with a zone."}
+        wording:
+          type: object
+          description: "With by_name, except in entries of release 3.0.0. A target in neither list of ids was given by its name."
+          required: [zones, members, numbered]
+          properties:
+            zones: {type: array, items: {type: string}, description: The zones of the list.}
+            members: {type: array, items: {type: integer}, description: The targets that only those zones brought in.}
+            numbered: {type: array, items: {type: integer}, description: The targets that were given by id.}
         roster_number: {type: integer, format: int64, description: The last change of the roster that its console knew.}
         passed_by: {type: array, items: {type: integer, format: int64}}
         overtaken: {type: array, items: {type: integer, format: int64}}

@@ -169,12 +169,6 @@ Bundle install_bundle(const fs::path& source, const fs::path& folder) {
 
 void require_whole_bundle(const fs::path& source) {
     const Bundle bundle = read_bundle(source);
-    bool always_has_names = false;
-    read_document(source / bundle_config_file,
-                  [&](const nlohmann::json& document) { always_has_names = document.at("format") > 1; });
-    if (always_has_names && !exists(source / names_file)) {
-        throw InputError(fmt::format("{} lacks its {}: copy the whole folder", source.string(), names_file));
-    }
     if (has_foreign_founder_entry(source, bundle.config)) {
         throw InputError(fmt::format("{} is damaged, or another node's: copy the bundle again",
                                      (source / bundle_founder_file).string()));

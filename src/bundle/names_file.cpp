@@ -1,8 +1,11 @@
 #include "bundle/names_file.h"
 
+#include <fmt/core.h>
+
 #include "bundle/mesh_document.h"
 #include "bundle/private_files.h"
 #include "core/base/names.h"
+#include "core/base/require.h"
 
 namespace emberline {
 
@@ -21,6 +24,16 @@ nlohmann::json labels_to_json(const std::vector<UnitLabel>& labels) {
         }
     }
     return units;
+}
+
+// Release 1.0.0 had none.
+bool is_bundle_with_names(const std::filesystem::path& folder) {
+    bool has_names = false;
+    if (exists(folder / bundle_config_file)) {
+        read_document(folder / bundle_config_file,
+                      [&](const nlohmann::json& document) { has_names = document.at("format") > 1; });
+    }
+    return has_names;
 }
 
 }  // namespace
@@ -74,7 +87,7 @@ UnitLabel label_from_json(const nlohmann::json& unit) {
 }
 
 Directory read_names(const std::filesystem::path& folder, MeshId mesh) {
-    Directory directory;
+    std::optional<Directory> directory;
     if (exists(folder / names_file)) {
         read_document(folder / names_file, [&](const nlohmann::json& document) {
             if (document.at("mesh") == hex_name(mesh)) {
@@ -82,7 +95,10 @@ Directory read_names(const std::filesystem::path& folder, MeshId mesh) {
             }
         });
     }
-    return directory;
+    if (!directory && is_bundle_with_names(folder)) {
+        throw InputError(fmt::format("{} lacks its {}: copy the whole folder", folder.string(), names_file));
+    }
+    return directory.value_or(Directory{});
 }
 
 }  // namespace emberline

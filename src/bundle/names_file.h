@@ -12,7 +12,7 @@ namespace emberline {
 inline constexpr std::string_view names_file = "names.json";
 
 void write_names(const std::filesystem::path& folder, MeshId mesh, const Directory& directory);
-// Throws InputError if it is damaged. A file that another mesh left behind counts for nothing.
+// Throws InputError if it is damaged, or a bundle has lost it. Another mesh's file counts as missing.
 [[nodiscard]] Directory read_names(const std::filesystem::path& folder, MeshId mesh);
 // The register holds the same.
 [[nodiscard]] nlohmann::json directory_to_json(const Directory& directory);

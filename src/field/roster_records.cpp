@@ -145,7 +145,11 @@ void order_labels(const Roster& roster, bool renames, const MeshRecords& records
     LabelChange change{.restates = renames && bundles_disagree && !coming.restated_at(),
                        .salt = fresh_number()};
     std::set<NodeId> ids = all_ids(known);
-    const std::vector<NodeId> fixed(renames ? ids.end() : ids.begin(), ids.end());
+    std::vector<NodeId> fixed(renames ? ids.end() : ids.begin(), ids.end());
+    // A stranger may be known from a console's bundle alone, and then has no label to keep.
+    std::erase_if(fixed, [&](NodeId id) {
+        return known.history.strangers.contains(id) && !coming.lists(id) && !coming.holder(id).is_retired;
+    });
     const Directory wanted = name_units(coming.directory(), roster, fixed).directory;
     const std::set<NodeId> listed = listed_ids(known, known.history.orders.size());
     std::ranges::transform(roster.units, std::inserter(ids, ids.end()), &Unit::id);

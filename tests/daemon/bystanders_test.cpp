@@ -17,7 +17,7 @@ bool confirms(std::string_view text, const std::vector<std::pair<std::string, Re
         directory.add({.id = id, .kind = kind});
         progress.receipts.push_back({id, state});
     }
-    mark_bystanders(submission, directory, progress);
+    mark_bystanders(submission, RosterLog{FoundingRoster{directory}}, progress);
     return is_confirmed(progress);
 }
 
@@ -62,6 +62,18 @@ TEST(Bystanders, AUnitThatIsNamedOwesAReport) {
         confirms("close", {{"gate", done}, {"relay", delivered}}, {.named_units = std::vector{NodeId{2}}}));
     EXPECT_TRUE(
         confirms("close", {{"gate", done}, {"relay", delivered}}, {.named_units = std::vector{NodeId{1}}}));
+}
+
+TEST(Bystanders, GoByTheKindsAtTheCommandsIndex) {
+    RosterLog roster{
+        FoundingRoster{{{{.id = NodeId{1}, .kind = "gate"}, {.id = NodeId{2}, .kind = "gate"}}}}};
+    roster.apply(5, UnitRecord{.number = 1, .amended = {{{.id = NodeId{2}, .kind = "relay"}}}});
+    roster.apply(7, UnitRecord{.number = 2, .amended = {{{.id = NodeId{2}}}}});
+    for (const LogIndex index : {4U, 6U, 8U}) {
+        CommandUpdate progress{.index = index, .receipts = {{NodeId{1}, done}, {NodeId{2}, delivered}}};
+        mark_bystanders({.payload = {'o', 'p', 'e', 'n'}, .zone = "north"}, roster, progress);
+        EXPECT_EQ(is_confirmed(progress), index == 6) << index;
+    }
 }
 
 }  // namespace

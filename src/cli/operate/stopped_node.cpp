@@ -29,7 +29,7 @@ const Logbook& StoppedNode::logbook(const RosterLog& roster) {
     const CommandBook book{store.recover().records, never_saved, Seed{}};
     for (const auto& [sequence, command] : book.by_sequence()) {
         CommandUpdate progress = told_progress(command);
-        mark_bystanders(command.submission, roster.directory(), progress);
+        mark_bystanders(command.submission, roster, progress);
         logbook.recall(progress);
     }
     return logbook;

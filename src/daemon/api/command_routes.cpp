@@ -73,7 +73,9 @@ Submission read_submission(const QueryOptions& options, const std::string& body,
                           .subject = options.text("subject").value_or(""),
                           .by_name = targets.by_name,
                           .has_unknown_wait = options.text("waited_s") == "unknown",
-                          .named_units = targets.named_units};
+                          .named_units = targets.named_units,
+                          .listed_zones = targets.listed_zones,
+                          .numbered_units = targets.numbered_units};
     if (!submission.has_unknown_wait) {
         submission.waited = options.seconds("waited_s", expiry_max).value_or(Duration{});
     }

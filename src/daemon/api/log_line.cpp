@@ -54,6 +54,9 @@ void read_address(const nlohmann::json& document, Entry& entry) {
     entry.quiet_zones = document.value("quiet_zones", std::vector<NameCode>{});
     entry.passed_by = document.value("passed_by", std::vector<NameCode>{});
     entry.by_name = document.value("by_name", false);
+    if (const auto wording = document.find("wording"); wording != document.end()) {
+        entry.wording = Wording{wording->at("zones"), wording->at("members"), wording->at("numbered")};
+    }
     entry.roster_number = document.value("roster_number", AdminNumber{0});
     entry.overtaken = document.value("overtaken", std::vector<RetryTag>{});
 }

@@ -51,6 +51,8 @@ void add_members(const std::vector<std::string>& zones, const RosterLog& roster,
         units.insert(members.begin(), members.end());
     }
     targets.units.assign(units.begin(), units.end());
+    const std::set<std::string> listed{zones.begin(), zones.end()};
+    targets.listed_zones.assign(listed.begin(), listed.end());
     targets.by_name = true;  // so a retry counts once, though a zone may have other members by then
 }
 
@@ -79,20 +81,26 @@ Targets parse_targets(std::string_view list, const RosterLog& roster) {
     boost::split(words, list, [](char letter) { return letter == ','; });
     Targets targets;
     std::vector<std::string> zones;
+    std::set<NodeId> numbered;
+    std::set<NodeId> called;
     for (const std::string& word : words) {
         const std::string typed = former_name(word);  // the prefix must not count towards a zone's length
         const std::string plain = typed.starts_with(zone_prefix) ? typed : plain_name(word);
         if (!plain.starts_with(zone_prefix)) {
             targets.units.push_back(parse_unit(trimmed(word), roster));
-            targets.by_name = targets.by_name || !parse_number<std::int64_t>(trimmed(word));
+            (parse_number<std::int64_t>(trimmed(word)) ? numbered : called).insert(targets.units.back());
         } else if (zones.emplace_back(plain_name(plain.substr(zone_prefix.size()))).empty()) {
             throw InputError("give the zone's name, as in zone:north");
         }
     }
+    targets.by_name = !called.empty();
     if (zones.size() == 1 && targets.units.empty()) {
         targets.zone = zones.front();
     } else if (!zones.empty()) {
         add_members(zones, roster, targets);
+    }
+    if (targets.by_name) {
+        std::ranges::set_difference(numbered, called, std::back_inserter(targets.numbered_units));
     }
     return targets;
 }

@@ -11,7 +11,9 @@ struct Targets {
     std::vector<NodeId> units;
     std::string zone;
     bool by_name = false;                            // any of the units
-    std::optional<std::vector<NodeId>> named_units;  // as in a Submission
+    std::optional<std::vector<NodeId>> named_units;  // as in a Submission, like the next two
+    std::vector<std::string> listed_zones;
+    std::vector<NodeId> numbered_units;
 };
 
 // Both throw InputError for a name that the roster lacks, or gives to several units.

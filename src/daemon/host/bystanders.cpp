@@ -22,11 +22,6 @@ Family family_of_kind(std::string_view kind) {
     return kind.empty() ? Family::none : Family::other;
 }
 
-Family family_of(NodeId unit, const Directory& directory) {
-    const auto label = std::ranges::lower_bound(directory.units, unit, {}, &UnitLabel::id);
-    return label != directory.units.end() && label->id == unit ? family_of_kind(label->kind) : Family::none;
-}
-
 Family family_of_action(std::string_view action) {
     if (action == "open" || action == "close") {
         return Family::barrier;
@@ -72,14 +67,16 @@ std::string action_in(const Bytes& payload) {
 
 }  // namespace
 
-void mark_bystanders(const Submission& submission, const Directory& directory, CommandUpdate& progress) {
+void mark_bystanders(const Submission& submission, const RosterLog& roster, CommandUpdate& progress) {
     const std::string action =
         submission.zone.empty() && !submission.named_units ? "" : action_in(submission.payload);
     const Family meant = family_of_action(action);
     if (meant == Family::none || also_speaks_to_others(submission.payload, meant)) {
         return;
     }
-    const auto family = [&](const Receipt& receipt) { return family_of(receipt.target, directory); };
+    const auto family = [&](const Receipt& receipt) {
+        return family_of_kind(roster.label_at(receipt.target, progress.index.value_or(end_of_log)).kind);
+    };
     if (std::ranges::count(progress.receipts, meant, family) == 0) {
         return;
     }

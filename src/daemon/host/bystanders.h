@@ -1,12 +1,12 @@
 #pragma once
 
-#include "core/port/directory.h"
 #include "core/service/console/command.h"
+#include "core/service/roster/roster_log.h"
 
 namespace emberline {
 
-// Marks the members of a zone that owe no report, since by the roster's kinds the command is for others:
+// Marks the members of a zone that owe no report, since by the kinds at its index the command is for others:
 // "open" and "close" are for gates, and "sound" and "stop" for sirens. Any report that does come counts.
-void mark_bystanders(const Submission& submission, const Directory& directory, CommandUpdate& progress);
+void mark_bystanders(const Submission& submission, const RosterLog& roster, CommandUpdate& progress);
 
 }  // namespace emberline

@@ -11,7 +11,7 @@ namespace emberline {
 // Far past any real log, and small enough that arithmetic on an index never overflows.
 inline constexpr LogIndex log_index_max = LogIndex{1} << 53U;
 inline constexpr std::size_t message_entries_max = 256;
-inline constexpr std::size_t entry_links_max = 257;
+inline constexpr std::size_t entry_links_max = 513;
 
 // The log saves these for its judge, and knows none of their values.
 enum class Verdict : std::uint8_t;

@@ -62,16 +62,66 @@ void read_marks(BitReader& in, Entry& entry) {
     }
 }
 
-// Of a list that has `least` items at least. Two counts that no list can have announce the marks, or the
-// roster's number and any marks. The list's own count then follows.
+// The usual one, of names alone, takes a bit.
+void write_wording(BitWriter& out, const Entry& entry) {
+    out.flag(entry.wording != Wording{});
+    if (entry.wording == Wording{}) {
+        return;
+    }
+    out.number(listed_zones(entry).size());
+    for (const std::string& zone : listed_zones(entry)) {
+        write_short_text(out, zone);
+    }
+    for (const NodeId target : entry.targets) {
+        out.flag(is_reached_by_zone(entry, target));
+        if (!is_reached_by_zone(entry, target)) {
+            out.flag(!is_reached_by_name(entry, target));
+        }
+    }
+}
+
+void read_wording(BitReader& in, Entry& entry) {
+    entry.by_name = true;
+    Wording& wording = entry.wording.emplace();
+    if (entry.zone) {
+        in.fail();
+    }
+    if (!in.flag()) {
+        return;
+    }
+    wording.zones.resize(in.number_up_to(listed_zones_max));
+    std::ranges::generate(wording.zones, [&] { return read_short_text(in); });
+    for (const NodeId target : entry.targets) {
+        if (in.flag()) {
+            wording.members.push_back(target);
+        } else if (in.flag()) {
+            wording.numbered.push_back(target);
+        }
+    }
+}
+
+bool has_sound_wording(const Entry& entry) {
+    const auto is_unsound = [](const std::string& zone) { return short_text_fault(zone).has_value(); };
+    return !entry.wording ||
+           (entry.by_name && !entry.zone && listed_zones(entry).size() <= listed_zones_max &&
+            std::ranges::none_of(listed_zones(entry), is_unsound));
+}
+
+// Counts that no list can have, by how far they are past its limit.
+constexpr std::size_t announces_marks = 1;
+constexpr std::size_t announces_roster = 2;   // its number, and any marks
+constexpr std::size_t announces_wording = 3;  // and those
+
+// Of a list that has `least` items at least. After what is announced, the list's own count follows.
 void write_count(BitWriter& out, const Entry& entry, std::size_t count, std::size_t least, std::size_t most) {
     if (!names_roster(entry) && !has_marks(entry)) {
         out.number(count - least);
         return;
     }
-    out.number(most - least + (names_roster(entry) ? 2 : 1));
+    const std::size_t with_roster = entry.wording ? announces_wording : announces_roster;
+    out.number(most - least + (names_roster(entry) ? with_roster : announces_marks));
     if (names_roster(entry)) {
-        out.flag(entry.by_name);
+        entry.wording ? write_wording(out, entry) : out.flag(entry.by_name);
         out.number(entry.roster_number);
         out.flag(has_marks(entry));
     }
@@ -82,18 +132,22 @@ void write_count(BitWriter& out, const Entry& entry, std::size_t count, std::siz
 }
 
 std::uint64_t read_count(BitReader& in, Entry& entry, std::size_t least, std::size_t most) {
-    const std::uint64_t count = in.number_up_to(most - least + 2) + least;
+    const std::uint64_t count = in.number_up_to(most - least + announces_wording) + least;
     if (count <= most) {
         return count;
     }
-    if (count == most + 2) {
-        entry.by_name = in.flag();
+    if (count > most + announces_marks) {
+        if (count == most + announces_wording) {
+            read_wording(in, entry);
+        } else {
+            entry.by_name = in.flag();
+        }
         entry.roster_number = static_cast<AdminNumber>(in.number_up_to(~AdminNumber{0}));
         if (!entry.by_name && entry.roster_number == 0) {
             in.fail();
         }
     }
-    if (count == most + 1 || in.flag()) {
+    if (count == most + announces_marks || in.flag()) {
         read_marks(in, entry);
     }
     return in.number_up_to(most);
@@ -120,6 +174,9 @@ std::vector<NameKey> keys_named(const Entry& entry) {
         keys.push_back(zone_key(code_of(entry.zone->name)));
     } else {
         std::ranges::transform(entry.targets, std::back_inserter(keys), unit_key);
+    }
+    for (const std::string& zone : listed_zones(entry)) {
+        keys.push_back(zone_key(code_of(zone)));
     }
     if (!entry.subject.empty()) {
         keys.push_back(subject_key(code_of(entry.subject)));
@@ -163,6 +220,9 @@ std::optional<std::string> address_fault(const Entry& entry) {
     }
     if (names_roster(entry) && !entry.zone && entry.targets.empty()) {
         return "only a command with targets depends on the roster";
+    }
+    if (!has_sound_wording(entry)) {
+        return fmt::format("a list has {} zones at most, each with a short name", listed_zones_max);
     }
     return entry.zone ? zone_fault(*entry.zone) : std::nullopt;
 }

@@ -21,7 +21,8 @@ constexpr NameKey unit_key(NodeId unit) {
 inline constexpr std::size_t quiet_zones_max = few_targets_max * zones_per_unit_max;
 inline constexpr std::size_t passed_by_max = 220;  // the longest command has room for these
 inline constexpr std::size_t overtaken_max = 64;   // or for these
-inline constexpr std::size_t entry_keys_max = targets_max + 1;
+inline constexpr std::size_t listed_zones_max = targets_max;
+inline constexpr std::size_t entry_keys_max = targets_max + listed_zones_max + 1;
 
 [[nodiscard]] std::vector<NameKey> keys_named(const Entry& entry);
 // Those that no entry may have named since its condition's index.

@@ -1,6 +1,7 @@
 // The log, as an application sees it.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -59,6 +60,15 @@ struct ZoneAddress {
     bool operator==(const ZoneAddress&) const = default;
 };
 
+// How a client's names of units or zones came to be an entry's targets. Any target that is in neither list
+// was given by its own name.
+struct Wording {
+    std::vector<std::string> zones;  // rising, like the others
+    std::vector<NodeId> members;     // that only those zones brought in
+    std::vector<NodeId> numbered;    // that were given by their ids
+    bool operator==(const Wording&) const = default;
+};
+
 struct Entry {
     LogIndex index = 0;
     NodeId console{};
@@ -74,7 +84,9 @@ struct Entry {
     // The last change of the roster that its console knew. It travels only if a name or `passed_by` depends
     // on it.
     AdminNumber roster_number = 0;
-    bool by_name = false;             // its client gave a target's name
+    bool by_name = false;  // its client gave a target's name, or a list with a zone
+    std::optional<Wording>
+        wording;  // with `by_name`. Release 3.0.0 sent none, and its rules still judge those
     std::vector<RetryTag> overtaken;  // of the commands that this urgent one took targets from
     // Seconds at its console before it was stamped, or waited_unknown. A broadcast leaves out a wait that
     // its stamp's usual lead covers.
@@ -100,6 +112,20 @@ struct Entry {
 
 [[nodiscard]] inline const Bytes& payload_on_air(const Entry& entry) {
     return entry.compressed.empty() ? entry.payload : entry.compressed;
+}
+
+// Of one of its targets: its sender did not give that unit's name or id.
+[[nodiscard]] inline bool is_reached_by_zone(const Entry& entry, NodeId unit) {
+    return entry.zone || (entry.wording && std::ranges::count(entry.wording->members, unit) > 0);
+}
+
+[[nodiscard]] inline bool is_reached_by_name(const Entry& entry, NodeId unit) {
+    return entry.by_name && (!entry.wording || (!is_reached_by_zone(entry, unit) &&
+                                                std::ranges::count(entry.wording->numbered, unit) == 0));
+}
+
+[[nodiscard]] inline std::span<const std::string> listed_zones(const Entry& entry) {
+    return entry.wording ? std::span{entry.wording->zones} : std::span<const std::string>{};
 }
 
 // What is left of `known` where time may have passed uncounted.

@@ -31,7 +31,7 @@ bool has_shed_its_proof(const Entry& first, const Entry& later) {
            payload_on_air(first).size() > payload_on_air(later).size();
 }
 
-// Two tries differ in their targets if one was overtaken, or a name has moved in between.
+// Two tries differ in their targets if one was overtaken, or the roster has changed in between.
 Kind as_try_of(const Entry& later, const TryTag& tag, const Entry& first,
                const Repeats::NameJudge& has_stale_name) {
     const std::optional<TryTag> first_tag = try_tag_of(first);
@@ -44,7 +44,9 @@ Kind as_try_of(const Entry& later, const TryTag& tag, const Entry& first,
     }
     if (first.proof.kind == ProofKind::macs) {
         // A new target cannot check those. A forger copies a tag on its way, after its console has looked.
-        if (!first.by_name || !later.by_name || first.roster_number == later.roster_number) {
+        // Release 3.0.0 took equal numbers for equal rosters, which an enrolment or a successor belies.
+        if (!first.by_name || !later.by_name ||
+            (!later.wording && first.roster_number == later.roster_number)) {
             return Kind::none;
         }
         // If a name has truly moved between the two, one of them has missed that.

@@ -60,6 +60,8 @@ struct Submission {
     std::optional<LogHash> quiet_hash;
     // Only if its client named several zones, or zones and units, whose members are the targets: those units.
     std::optional<std::vector<NodeId>> named_units;
+    std::vector<std::string> listed_zones;  // those zones, rising; release 3.0.0 did not save them
+    std::vector<NodeId> numbered_units;     // with `by_name`: the units that it gave only by id
     // Only if another console has passed it on: the marks of what it overtook there. It overtakes nothing
     // here, and keeps that console's roster_number.
     std::optional<std::vector<RetryTag>> passed_marks;

@@ -237,6 +237,45 @@ bool decode_additions(ByteView bytes, CommandRecord& record) {
     return in.ok() && (names.empty() || decode_names(names, record));
 }
 
+// What disk format 5 puts after the extras.
+bool has_wording(const Submission& submission) {
+    return !submission.listed_zones.empty() || !submission.numbered_units.empty();
+}
+
+Bytes encode_wording(const Submission& submission) {
+    BitWriter out;
+    out.number(submission.listed_zones.size());
+    for (const std::string& zone : submission.listed_zones) {
+        write_short_text(out, zone);
+    }
+    write_list(out, std::optional{submission.numbered_units}, node_bits);
+    return std::move(out).take();
+}
+
+bool decode_wording(ByteView bytes, Submission& submission) {
+    BitReader in{bytes};
+    submission.listed_zones.resize(in.number_up_to(listed_zones_max));
+    std::ranges::generate(submission.listed_zones, [&] { return read_short_text(in); });
+    submission.numbered_units = read_list<NodeId>(in, targets_max, node_bits).value_or(std::vector<NodeId>{});
+    return in.ok();
+}
+
+void set_targets(Entry& entry, const Submission& submission, std::vector<NodeId> targets) {
+    entry.targets = std::move(targets);
+    if (!entry.by_name) {
+        return;
+    }
+    Wording& wording = entry.wording.emplace(Wording{.zones = submission.listed_zones});
+    for (const NodeId target : entry.targets) {
+        if (std::ranges::count(submission.numbered_units, target) > 0) {
+            wording.numbered.push_back(target);
+        } else if (!wording.zones.empty() && submission.named_units &&
+                   std::ranges::count(*submission.named_units, target) == 0) {
+            wording.members.push_back(target);
+        }
+    }
+}
+
 }  // namespace
 
 std::string command_key(Ticket ticket) {
@@ -250,6 +289,9 @@ Bytes encode_extras(const Submission& submission) {
     out.number(submission.roster_number);
     write_list(out, submission.named_units, node_bits);
     write_list(out, submission.passed_marks, retry_tag_bits_max);
+    if (has_wording(submission)) {
+        out.raw(encode_wording(submission));
+    }
     return std::move(out).take();
 }
 
@@ -261,13 +303,16 @@ bool decode_extras(ByteView bytes, Submission& submission) {
         static_cast<AdminNumber>(in.number_up_to(std::numeric_limits<AdminNumber>::max()));
     submission.named_units = read_list<NodeId>(in, targets_max, node_bits);
     submission.passed_marks = read_list<RetryTag>(in, passed_marks_max, retry_tag_bits_max);
+    if (const ByteView wording = in.rest(); !wording.empty() && !decode_wording(wording, submission)) {
+        return false;
+    }
     const bool can_overtake = submission.urgent && (!submission.targets.empty() || !submission.zone.empty());
     return in.ok() && (can_overtake || !submission.passed_marks || submission.passed_marks->empty());
 }
 
 Bytes encode_command(const CommandRecord& record) {
     BitWriter out;
-    if (record.submission.named_units || record.submission.passed_marks) {
+    if (record.submission.named_units || record.submission.passed_marks || has_wording(record.submission)) {
         out.number(extras_mark);
         out.blob(encode_extras(record.submission));
     }
@@ -339,7 +384,7 @@ Entry entry_of(const Submission& submission) {
         entry.roster_number = submission.roster_number;
     }
     if (submission.zone.empty()) {
-        entry.targets = submission.targets;
+        set_targets(entry, submission, submission.targets);
     } else {
         entry.zone = ZoneAddress{submission.zone, static_cast<std::uint16_t>(submission.targets.size())};
     }
@@ -352,7 +397,7 @@ Entry entry_of(const CommandRecord& record) {
         std::ranges::set_difference(record.submission.targets, remaining_targets(record),
                                     std::back_inserter(entry.zone->except));
     } else {
-        entry.targets = remaining_targets(record);
+        set_targets(entry, record.submission, remaining_targets(record));
     }
     return entry;
 }

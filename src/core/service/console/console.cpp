@@ -31,6 +31,21 @@ void set_targets(BookedCommand& command, std::vector<NodeId> targets) {
     command.submission.targets = std::move(targets);
 }
 
+// Its words may have meant other units when the try that counts was given.
+void take_meaning_from(const Entry& entry, BookedCommand& command) {
+    Submission& submission = command.submission;
+    const std::optional<TryTag> tag = try_tag_of(entry);
+    const bool is_whole = entry.by_name && tag && !tag->is_remainder;
+    if (!is_whole && std::ranges::includes(submission.targets, entry.targets)) {
+        return;
+    }
+    set_targets(command, entry.targets);
+    if (submission.named_units && !listed_zones(entry).empty()) {
+        submission.named_units = entry.targets;
+        std::erase_if(*submission.named_units, [&](NodeId unit) { return is_reached_by_zone(entry, unit); });
+    }
+}
+
 SubmitResult repeated(const BookedCommand& command) {
     return {.command = told_progress(command), .repeated = true};
 }
@@ -254,8 +269,8 @@ void Console::note_entry(BookedCommand& command, const Entry& entry, std::option
         const std::vector<Receipt> before = progress.receipts;
         if (entry.zone && log_.members) {
             set_targets(command, log_.members(entry));
-        } else if (!std::ranges::includes(command.submission.targets, entry.targets)) {
-            set_targets(command, entry.targets);  // a name has moved since the first try
+        } else {
+            take_meaning_from(entry, command);
         }
         take_targets_from(entry, progress);
         keep_deliveries(before, progress.receipts);

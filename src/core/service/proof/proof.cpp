@@ -20,7 +20,9 @@ ProofKind weakest_for_length(const Entry& entry) {
         set_blank_proof(trial, kind);
         return seal(trial).body.size() <= bytes_max;
     };
-    if (entry.zone || fits_with(ProofKind::signature, signed_body_bytes_max)) {
+    // A zone may have other members by the time of a retry, and those must be able to check the first try.
+    if (entry.zone || !listed_zones(entry).empty() ||
+        fits_with(ProofKind::signature, signed_body_bytes_max)) {
         return ProofKind::signature;
     }
     if (!entry.targets.empty()) {

@@ -31,7 +31,9 @@ bool is_called(const std::string& name, const std::string& wanted) {
 }
 
 bool has_names_of(const EntryFilter& filter, const Entry& entry) {
-    return (filter.zone.empty() || (entry.zone && is_called(entry.zone->name, filter.zone))) &&
+    const auto is_wanted = [&](const std::string& zone) { return is_called(zone, filter.zone); };
+    return (filter.zone.empty() || (entry.zone && is_wanted(entry.zone->name)) ||
+            std::ranges::any_of(listed_zones(entry), is_wanted)) &&
            (filter.subject.empty() || is_called(entry.subject, filter.subject));
 }
 

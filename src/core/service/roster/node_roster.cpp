@@ -110,10 +110,13 @@ bool NodeRoster::overrides(const Entry& entry) const {
         return was_in(unit, roster.index_of(entry.roster_number), has_passed) ||
                (entry.zone && roster.was_amended(unit, entry.roster_number, entry.index));
     };
+    const auto has_lost_name = [&](NodeId unit) {
+        return roster.has_lost_name(unit, entry.roster_number, entry.index) ||
+               (entry.wording && roster.may_have_heir(unit, entry.roster_number, entry.index));
+    };
     const auto has_changed = [&](NodeId unit) {
         return !is_left_out(entry, unit) &&
-               ((entry.by_name && roster.has_lost_name(unit, entry.roster_number, entry.index)) ||
-                may_follow_urgent(unit) ||
+               ((is_reached_by_name(entry, unit) && has_lost_name(unit)) || may_follow_urgent(unit) ||
                 (has_condition_on_targets(entry) && was_in(unit, *entry.if_quiet_since, is_unwatched)));
     };
     return std::ranges::any_of(entry.zone ? roster.members(entry.zone->name, entry.index) : entry.targets,

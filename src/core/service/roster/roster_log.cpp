@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/base/short_text.h"
+
 namespace emberline {
 
 namespace {
@@ -83,6 +85,7 @@ void RosterLog::end_change(LogIndex index, const UnitRecord& last) {
         }
         histories_[amendment.label.id].changes.push_back({number_, index});
         histories_[amendment.label.id].is_listed = true;
+        namings_.push_back({amendment.label.id, plain_name(amendment.label.name), index});
         set_label(index, std::move(amendment.label));
     }
     if (!last.restates) {
@@ -90,9 +93,11 @@ void RosterLog::end_change(LogIndex index, const UnitRecord& last) {
     }
     restatements_.push_back({number_, index});
     restated_at_ = restated_at_.value_or(index);
-    for (const auto& [id, history] : histories_) {
+    // Each node's bundle lists other ids, so this must not count as a label, which would bar an enrolment's.
+    for (auto& [id, history] : histories_) {
         if (!history.labelled_at) {
             set_label(index, {id});
+            history.labelled_at.reset();
         }
     }
 }
@@ -124,6 +129,7 @@ bool RosterLog::apply(LogIndex index, const Enrolment& enrolment) {
     if (enrolment.label) {
         // Only a record can take a name away, or no command could say whether its console had seen that.
         UnitLabel label = *enrolment.label;
+        namings_.push_back({label.id, plain_name(label.name), index, true});
         if (const std::string name = directory_.label_of(enrolment.id).name; !name.empty()) {
             label.name = name;
         }
@@ -148,7 +154,7 @@ void RosterLog::set_holder(NodeId id, const Holder& holder) {
 
 void RosterLog::set_label(LogIndex index, UnitLabel label) {
     const NodeId id = label.id;
-    histories_[id].former_names.try_emplace(index, directory_.label_of(id).name);
+    histories_[id].former_labels.try_emplace(index, directory_.label_of(id));
     std::vector<UnitLabel>& units = directory_.units;
     auto place = std::ranges::lower_bound(units, id, {}, &UnitLabel::id);
     if (place != units.end() && place->id == id) {
@@ -243,10 +249,18 @@ std::vector<NodeId> RosterLog::called(std::string_view name) const {
     return ids;
 }
 
-std::string RosterLog::name_at(NodeId id, LogIndex index) const {
-    const std::map<LogIndex, std::string>& former = history_of(id).former_names;
-    const auto name = former.lower_bound(index);
-    return name != former.end() ? name->second : directory_.label_of(id).name;
+UnitLabel RosterLog::label_at(NodeId id, LogIndex index) const {
+    const std::map<LogIndex, UnitLabel>& former = history_of(id).former_labels;
+    const auto label = former.lower_bound(index);
+    return label != former.end() ? label->second : directory_.label_of(id);
+}
+
+Directory RosterLog::labels_at(std::span<const NodeId> rising_ids, LogIndex index) const {
+    Directory labels;
+    for (const NodeId id : rising_ids) {
+        labels.add(label_at(id, index));
+    }
+    return labels;
 }
 
 std::vector<NodeId> RosterLog::members(std::string_view zone, LogIndex index) const {
@@ -303,6 +317,26 @@ bool RosterLog::has_lost_name(NodeId id, AdminNumber known, LogIndex index) cons
 bool RosterLog::was_amended(NodeId id, AdminNumber known, LogIndex index) const {
     return std::ranges::any_of(history_of(id).changes,
                                [&](const Change& change) { return change.was_missed(known, index); });
+}
+
+// A relay lacks the others' founding names, so any name may be one of those. An entry does not say which
+// enrolments its console had, so only those count that follow a retirement which it had missed.
+bool RosterLog::may_have_heir(NodeId id, AdminNumber known, LogIndex index) const {
+    const Holder retired = holder(id, index);
+    if (!retired.is_retired) {
+        return false;
+    }
+    std::optional<std::string> name;
+    for (const Naming& naming : namings_) {
+        if (naming.id == id && naming.index < index && !naming.is_enrolment) {
+            name = naming.name;
+        }
+    }
+    const LogIndex seen = index_of(known);
+    return std::ranges::any_of(namings_, [&](const Naming& naming) {
+        return naming.id != id && naming.index > seen && naming.index < index && !naming.name.empty() &&
+               naming.name == name.value_or(naming.name) && (!naming.is_enrolment || retired.since > seen);
+    });
 }
 
 FormerRoster RosterLog::past(LogIndex entries) const {

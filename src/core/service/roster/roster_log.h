@@ -72,7 +72,10 @@ public:
     // A retired unit answers to its name only while no other does.
     [[nodiscard]] std::vector<NodeId> called(std::string_view name) const;
 
-    [[nodiscard]] std::string name_at(NodeId id, LogIndex index) const;  // empty if it had none
+    // Whatever is said of an entry goes by these, with its index.
+    [[nodiscard]] UnitLabel label_at(NodeId id, LogIndex index) const;
+    [[nodiscard]] std::string name_at(NodeId id, LogIndex index) const { return label_at(id, index).name; }
+    [[nodiscard]] Directory labels_at(std::span<const NodeId> rising_ids, LogIndex index) const;
 
     // A retired id is in no zone. A zone is spelled as in an entry.
     [[nodiscard]] std::vector<NodeId> members(std::string_view zone, LogIndex index = end_of_log) const;
@@ -88,6 +91,8 @@ public:
     // By a change that is later than number `known`, and in force at that index.
     [[nodiscard]] bool has_lost_name(NodeId id, AdminNumber known, LogIndex index) const;
     [[nodiscard]] bool was_amended(NodeId id, AdminNumber known, LogIndex index) const;  // or retired
+    // It is retired at that index, and its name may have passed to another unit since change number `known`.
+    [[nodiscard]] bool may_have_heir(NodeId id, AdminNumber known, LogIndex index) const;
 
     // For a successor that inherits so many entries, but for its list of the overridden.
     [[nodiscard]] FormerRoster past(LogIndex entries) const;
@@ -104,14 +109,20 @@ private:
             return number > known && index < at;
         }
     };
+    struct Naming {
+        NodeId id{};
+        std::string name;  // plain
+        LogIndex index = 0;
+        bool is_enrolment = false;
+    };
     struct UnitHistory {
         std::vector<Holder> holders;  // by rising index
         std::vector<Spell> spells;
         std::vector<Change> changes;
         std::vector<Change> names_lost;
-        std::map<LogIndex, std::string> former_names;  // by the last index of each
-        std::optional<LogIndex> labelled_at;           // first, by a record
-        bool is_listed = false;                        // it is on the roster, or was until it retired
+        std::map<LogIndex, UnitLabel> former_labels;  // by the last index of each
+        std::optional<LogIndex> labelled_at;          // first, by a record
+        bool is_listed = false;                       // it is on the roster, or was until it retired
     };
 
     [[nodiscard]] const UnitHistory& history_of(NodeId id) const;
@@ -128,6 +139,7 @@ private:
     LogIndex founding_known_after_;
     std::vector<Amendment> unfinished_;
     std::vector<Change> restatements_;
+    std::vector<Naming> namings_;  // as the records say, so alike at every node
     std::optional<LogIndex> restated_at_;
     std::set<NodeId> added_;
     std::vector<LogIndex> indexes_;  // of the UnitRecords
