@@ -42,7 +42,8 @@ def unit(mesh):
 def test_a_number_keeps_its_sign_and_its_point(unit):
     unit.start("valve")
     values = {"valve .5": ".5", "valve -10": "-10", "Valve:-.25!": "-.25", "valve:,5": ",5", "valve, 7.": "7",
-              "valve 12:30": "12:30", '{"topic": "valve", "action": "-3"}': "-3", "valve -Half_Open": "half-open"}
+              "valve 12:30": "12:30", '{"topic": "valve", "action": "-3"}': "-3", "valve -Half_Open": "half-open",
+              "valve ...5": "5", "valve 40:ramp=5": "40", "valve:0:now": "0", f"valve 9 pump-{unit.node.id}=5": "9"}
     for text in values:
         assert unit.ask(text) == "done"
     assert unit.moves() == list(values.values())
@@ -62,7 +63,8 @@ def test_a_position_heeds_a_start_time_in_text(unit):
     timed = [unit.order(text) for text in (f"open {unit.node.id}=80000", "close *=80000")]
     assert unit.ask("close by=3") == "done"
     assert [unit.outcome(answer) for answer in timed] == ["called off"] * 2
-    assert unit.moves() == ["open", "close"]
+    assert unit.ask(f"close now. reopen gate-9=300 {unit.node.id}=80000") == "done"
+    assert unit.moves() == ["open", "close", "close"]
 
 
 def test_with_no_list_only_a_pair_for_the_unit_is_a_start_time(unit):

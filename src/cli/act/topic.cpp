@@ -52,26 +52,21 @@ std::string plain_action(std::string_view typed) {
     return fmt::format("{}{}", has_dash && starts_with_number(plain) ? "-" : "", plain);
 }
 
-// Removes the punctuation after it too, but for the point of a number such as ".5".
-std::string take_word(std::string_view& text, std::size_t end) {
-    const std::string_view word = take(text, end);
-    std::size_t next = std::min(text.find_first_not_of(word_ends), text.size());
-    if (next > 0 && starts_with_digit(text.substr(next)) && starts_with_number(text.substr(next - 1))) {
-        --next;
-    }
-    take(text, next);
+// Only a colon may join a word to the next, so that "open.gate-9" is no "open". But "12:30" is one.
+std::string take_word(std::string_view& text) {
+    take(text, text.find_first_not_of(blanks));
+    const std::size_t end = text.find_first_of(blanks);
+    const bool is_figures = text.find_first_not_of("0123456789+-.,:;!") >= end;
+    const std::string_view word = take(text, is_figures ? end : std::min(end, text.find(':')));
     return plain_action(word.substr(0, word.find_last_not_of(word_ends) + 1));
 }
 
-std::string take_word(std::string_view& text) {
-    take(text, text.find_first_not_of(blanks));
-    // Only a colon may join it to the next, so that "open.gate-9" is no "open".
-    return take_word(text, std::min(text.find_first_of(blanks), text.find(':')));
-}
-
-// A colon does not end a number, so that "12:30" is no "12".
+// The word after a topic. Punctuation before it is skipped, but for the point of a number such as ".5".
 std::string take_action(std::string_view& text) {
-    return starts_with_number(text) ? take_word(text, text.find_first_of(blanks)) : take_word(text);
+    const std::string_view gap = text.substr(0, text.find_first_not_of(word_ends));
+    const bool ends_in_one_point = gap.size() - (gap.find_last_not_of(".,") + 1) == 1;
+    take(text, gap.size() - (ends_in_one_point && starts_with_digit(text.substr(gap.size())) ? 1 : 0));
+    return take_word(text);
 }
 
 std::string checked_word(std::string_view typed) {
@@ -131,16 +126,32 @@ void take_turn(Request& request, const Schedule& schedule, const std::vector<std
     }
 }
 
+// Whole words count, so "pump-3" does not end in the name "3".
+bool ends_in_name(std::string_view text, const std::vector<std::string>& unit_names) {
+    while (!text.empty()) {
+        if (std::ranges::count(unit_names, plain_name(text), plain_name) > 0) {
+            return true;
+        }
+        take(text, text.find_first_of(word_ends));
+        take(text, text.find_first_not_of(word_ends));
+    }
+    return false;
+}
+
+// Whether a pair comes first, with no other word before its name.
+bool starts_with_pair(std::string_view text, const std::vector<std::string>& unit_names) {
+    const std::string_view name = trimmed(text.substr(0, text.find('=')));
+    return name.find_first_of(word_ends) == std::string_view::npos ||
+           std::ranges::count(unit_names, plain_name(name), plain_name) > 0;
+}
+
 // Whether the words after an unsafe position are meant as start times, even if they are mistyped.
 // With no list of actions, a pair such as "ramp=5" is the program's own.
 bool means_schedule(std::string_view text, const Topic& topic, const std::vector<std::string>& unit_names) {
     while (text.find('=') != std::string_view::npos) {
-        const std::string before = fmt::format("-{}", plain_name(take(text, text.find('='))));
+        const std::string_view before = trimmed(take(text, text.find('=')));
         take(text, text.find_first_not_of(blanks, 1));
-        const auto is_named = [&](const std::string& name) {
-            return !name.empty() && before.ends_with(fmt::format("-{}", plain_name(name)));
-        };
-        if (before.ends_with(any_unit) || std::ranges::any_of(unit_names, is_named) ||
+        if (before.ends_with(any_unit) || ends_in_name(before, unit_names) ||
             (!topic.actions.empty() && starts_with_number(text))) {
             return true;
         }
@@ -202,13 +213,14 @@ Request read_request(std::string_view payload, const Topic& topic,
     const bool names_topic =
         plain_name(action) == topic.name && std::ranges::count(topic.actions, action) == 0;
     Request request = request_for(names_topic ? take_action(rest) : std::move(action), names_topic, topic);
+    take(rest, rest.find_first_not_of(word_ends));
     if (!request.fault.empty() || rest.empty()) {
         return request;
     }
     Request timed = request;
     take_turn(timed, schedule_in(rest), unit_names);
     if (request.action == topic.safe) {  // no further words make that fail
-        return !topic.once && timed.start_s ? timed : request;
+        return !topic.once && timed.start_s && starts_with_pair(rest, unit_names) ? timed : request;
     }
     return topic.once || means_schedule(rest, topic, unit_names) ? timed : request;
 }
