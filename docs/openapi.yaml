@@ -381,7 +381,7 @@ paths:
                   enrolments: {type: array, items: {}, description: "The `index`, `node`, `generation` and `signed` of each enrolment that counted."}
                   whole: {type: boolean, description: This node knows all of them through its log's end.}
                   founding_revision: {type: integer, format: int64, description: "The highest revision of the roster that release 2.0.0 wrote, as far as this node has heard."}
-                  past: {description: "The zones at each index, which `emberline successor` reads."}
+                  past: {description: "The zones and labels at each index, which `emberline successor` reads."}
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: carryOrder

@@ -11,19 +11,16 @@ namespace emberline {
 
 namespace {
 
-nlohmann::json labels_to_json(const std::vector<UnitLabel>& labels) {
-    nlohmann::json units = nlohmann::json::array();
-    for (const UnitLabel& unit : labels) {
-        units.push_back({{"node", unit.id}, {"name", unit.name}, {"zones", unit.zones}});
-        if (!unit.kind.empty()) {
-            units.back()["kind"] = unit.kind;
-        }
-        if (unit.place) {
-            units.back()["latitude"] = unit.place->latitude;
-            units.back()["longitude"] = unit.place->longitude;
-        }
+nlohmann::json label_to_json(const UnitLabel& unit) {
+    nlohmann::json label{{"node", unit.id}, {"name", unit.name}, {"zones", unit.zones}};
+    if (!unit.kind.empty()) {
+        label["kind"] = unit.kind;
     }
-    return units;
+    if (unit.place) {
+        label["latitude"] = unit.place->latitude;
+        label["longitude"] = unit.place->longitude;
+    }
+    return label;
 }
 
 // Release 1.0.0 had none.
@@ -39,7 +36,9 @@ bool is_bundle_with_names(const std::filesystem::path& folder) {
 }  // namespace
 
 nlohmann::json directory_to_json(const Directory& directory) {
-    return {{"revision", directory.revision}, {"units", labels_to_json(directory.units)}};
+    nlohmann::json units = nlohmann::json::array();
+    std::ranges::transform(directory.units, std::back_inserter(units), label_to_json);
+    return {{"revision", directory.revision}, {"units", units}};
 }
 
 Directory directory_from_json(const nlohmann::json& document) {
@@ -48,17 +47,39 @@ Directory directory_from_json(const nlohmann::json& document) {
     return directory;
 }
 
+nlohmann::json former_labels_to_json(const FormerLabels& labels) {
+    nlohmann::json list = nlohmann::json::array();
+    for (const auto& [key, label] : labels.until) {
+        list.emplace_back(label_to_json(label))["through"] = key.second;
+    }
+    return list;
+}
+
+FormerLabels former_labels_in(const nlohmann::json& document) {
+    FormerLabels labels;
+    for (const nlohmann::json& unit : document.value("labels", nlohmann::json::array())) {
+        const UnitLabel label = label_from_json(unit);
+        labels.until[{label.id, unit.at("through").get<LogIndex>()}] = label;
+    }
+    return labels;
+}
+
 nlohmann::json former_roster_to_json(const FormerRoster& roster) {
     nlohmann::json spells = nlohmann::json::array();
     for (const ZoneSpell& spell : roster.spells) {
         spells.push_back(
             {{"node", spell.unit}, {"zone", spell.zone}, {"after", spell.after}, {"through", spell.through}});
     }
-    return {{"spells", spells}, {"known_after", roster.known_after}, {"overridden", roster.overridden}};
+    return {{"spells", spells},
+            {"known_after", roster.known_after},
+            {"overridden", roster.overridden},
+            {"labels", former_labels_to_json(roster.labels)}};
 }
 
 FormerRoster former_roster_from_json(const nlohmann::json& document) {
-    FormerRoster roster{.known_after = document.at("known_after"), .overridden = document.at("overridden")};
+    FormerRoster roster{.known_after = document.at("known_after"),
+                        .overridden = document.at("overridden"),
+                        .labels = former_labels_in(document)};
     for (const nlohmann::json& spell : document.at("spells")) {
         roster.spells.push_back(
             {node_from_json(spell.at("node")), spell.at("zone"), spell.at("after"), spell.at("through")});

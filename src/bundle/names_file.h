@@ -17,6 +17,9 @@ void write_names(const std::filesystem::path& folder, MeshId mesh, const Directo
 // The register holds the same.
 [[nodiscard]] nlohmann::json directory_to_json(const Directory& directory);
 [[nodiscard]] Directory directory_from_json(const nlohmann::json& document);
+[[nodiscard]] nlohmann::json former_labels_to_json(const FormerLabels& labels);
+[[nodiscard]] FormerLabels former_labels_in(
+    const nlohmann::json& document);  // under "labels", if it has that
 [[nodiscard]] nlohmann::json former_roster_to_json(const FormerRoster& roster);
 [[nodiscard]] FormerRoster former_roster_from_json(const nlohmann::json& document);
 // As that file or the API gives a unit.

@@ -77,7 +77,8 @@ void add_show(Command& command) {
         }
         options.range.with_record = options.format == "csv";
         LogWriter writer{std::cout, output.wants_json() ? "jsonl" : options.format,
-                         options.range.with_record ? read_directory(options.node) : Directory{}};
+                         options.range.with_record ? read_directory(options.node) : Directory{},
+                         options.range.with_record ? read_past_zones(options.node) : FormerRoster{}};
         read_log(options.node, options.range, output, [&](const LogLine& line, LogIndex /*newest*/) {
             writer.write(line);
             if (options.range.follow) {

@@ -22,7 +22,9 @@ bool confirms(std::string_view text, const std::vector<std::pair<std::string, Re
 }
 
 TEST(Bystanders, AZoneIsConfirmedByTheUnitsThatAct) {
-    for (const char* const text : {"close", " Close!", "gate: close", R"({"action": "close"})"}) {
+    for (const char* const text : {"close", " Close!", "gate: close", R"({"action": "close"})",
+                                   R"({"topic": "Gate", "action": "Close"})", "close by the bus stop",
+                                   R"({"action": "close", "stop": "soft"})"}) {
         EXPECT_TRUE(
             confirms(text, {{"gate", done}, {"relay", delivered}, {"sensor", unknown}, {"siren", unknown}}))
             << text;
@@ -50,8 +52,9 @@ TEST(Bystanders, NoUnitThatMightActIsLeftOut) {
 
 TEST(Bystanders, ACommandForGatesAndSirensAwaitsBoth) {
     for (const char* const text : {"close gates and sound sirens", "gate: close; siren: SOUND",
-                                   R"({"action": "close", "siren": "sound"})"}) {
+                                   "open, and stop the Sirens", R"({"action": "close", "siren": "sound"})"}) {
         EXPECT_FALSE(confirms(text, {{"gate", done}, {"siren", unknown}})) << text;
+        EXPECT_TRUE(confirms(text, {{"gate", done}, {"siren", done}, {"relay", delivered}})) << text;
     }
     EXPECT_FALSE(confirms("sound, then close", {{"gate", delivered}, {"siren", done}}));
 }

@@ -52,6 +52,7 @@ def test_a_target_that_cannot_be_meant_is_refused(named_mesh):
 
 def test_a_condition_covers_its_subject_or_else_its_target_and_that_ones_zones(named_mesh):
     first, second = named_mesh.consoles
+    eventually(lambda: first.status()["caught_up"] and second.status()["caught_up"])
     first.send(b"take", subject="Sector 3", if_quiet_since=0)
     assert second.submit(b"take", subject="sector-3", if_quiet_since=0).refusal == (409, "overridden")
     second.send(b"take", subject="sector-4", if_quiet_since=0)

@@ -11,7 +11,7 @@ namespace emberline {
 namespace {
 
 // Map programs want flat properties, and the same ones in every feature.
-Document properties_of(const LogLine& line, const Directory& units) {
+Document properties_of(const LogLine& line, const UnitLabel& console) {
     const Entry& entry = line.entry;
     const EntryRecord& record = line.record.value_or(EntryRecord{});
     Document properties;
@@ -20,7 +20,7 @@ Document properties_of(const LogLine& line, const Directory& units) {
     properties["time"] = text_or_null(record.time);
     properties["time_from"] = text_or_null(time_source(record));
     properties["console"] = entry.console;
-    properties["console_name"] = text_or_null(units.label_of(entry.console).name);
+    properties["console_name"] = text_or_null(console.name);
     properties["text"] = payload_text(entry.payload);
     properties["zone"] = text_or_null(entry.zone ? entry.zone->name : "");
     properties["subject"] = text_or_null(entry.subject);
@@ -42,6 +42,17 @@ std::vector<NodeId> members_then(const Entry& entry, const FormerRoster& past) {
         }
     }
     return {ids.begin(), ids.end()};
+}
+
+// A unit that had no place then is drawn at the first that it was given.
+std::optional<Degrees> place_at(const UnitLabel& present, LogIndex index, const FormerLabels& former) {
+    for (auto label = former.until.lower_bound({present.id, index});
+         label != former.until.end() && label->second.id == present.id; ++label) {
+        if (label->second.place) {
+            return label->second.place;
+        }
+    }
+    return present.place;
 }
 
 nlohmann::json receipts_of(const LogLine& line, const std::vector<NodeId>& members) {
@@ -74,7 +85,8 @@ LogMap::LogMap(std::ostream& out, const Directory& units, FormerRoster past)
 }
 
 void LogMap::write(const LogLine& line) {
-    Document properties = properties_of(line, units_);
+    const auto label_then = [&](NodeId id) { return past_.labels.at(id, line.entry.index, units_); };
+    Document properties = properties_of(line, label_then(line.entry.console));
     const auto& zone = line.entry.zone;
     const std::vector<NodeId> members = zone ? members_then(line.entry, past_) : std::vector<NodeId>{};
     const bool goes_by_today = zone && members.empty();
@@ -84,14 +96,14 @@ void LogMap::write(const LogLine& line) {
         write_feature(std::nullopt, properties);
     }
     for (const nlohmann::json& receipt : receipts) {
-        const UnitLabel unit = units_.label_of(receipt.at("target"));
+        const UnitLabel unit = label_then(receipt.at("target"));
         properties["target"] = unit.id;
         properties["target_name"] = text_or_null(unit.name);
         properties["target_from"] =
             goes_by_today && !receipt.contains("state") ? "today's roster" : "command";
         properties["receipt"] = text_or_null(receipt.value("state", ""));
         properties["reason"] = text_or_null(receipt.value("reason", ""));
-        write_feature(unit.place, properties);
+        write_feature(place_at(units_.label_of(unit.id), line.entry.index, past_.labels), properties);
     }
 }
 

@@ -10,7 +10,7 @@ namespace emberline {
 // Throws InputError if there are none.
 void require_places(const Directory& units);
 
-// Writes entries as GeoJSON (RFC 7946): a point for each target of each command, where the roster has it.
+// Writes entries as GeoJSON (RFC 7946): a point for each target of each command, where the roster had it.
 class LogMap {
 public:
     // The first two must outlive it.

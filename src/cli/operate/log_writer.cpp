@@ -45,7 +45,7 @@ Document document_of(const LogLine& line) {
     return document;
 }
 
-void write_row(CsvWriter& table, const LogLine& line, const Directory& units) {
+void write_row(CsvWriter& table, const LogLine& line, const UnitLabel& console) {
     const Entry& entry = line.entry;
     table.integer(entry.index)
         .integer(fmt::underlying(entry.console))
@@ -62,7 +62,7 @@ void write_row(CsvWriter& table, const LogLine& line, const Directory& units) {
     table.text(receipts_in_words(entry, record))
         .text(entry.authenticated ? "true" : "false")
         .text(printable(entry.subject));
-    table.text(printable(units.label_of(entry.console).name)).end_row();
+    table.text(printable(console.name)).end_row();
 }
 
 }  // namespace
@@ -110,7 +110,7 @@ std::string receipts_in_words(const Entry& entry, const EntryRecord& record) {
 }
 
 LogWriter::LogWriter(std::ostream& out, std::string format, Directory units, FormerRoster past)
-    : out_(out), format_(std::move(format)), units_(std::move(units)) {
+    : out_(out), format_(std::move(format)), units_(std::move(units)), former_labels_(past.labels) {
     if (format_ == "csv") {
         table_.emplace(out_, std::initializer_list<std::string_view>{
                                  "index", "console", "text", "targets", "if_quiet_since", "verdict", "age_s",
@@ -123,7 +123,7 @@ LogWriter::LogWriter(std::ostream& out, std::string format, Directory units, For
 
 void LogWriter::write(const LogLine& line) {
     if (table_) {
-        write_row(*table_, line, units_);
+        write_row(*table_, line, former_labels_.at(line.entry.console, line.entry.index, units_));
     } else if (map_) {
         map_->write(line);
     } else {

@@ -27,6 +27,7 @@ private:
     std::ostream& out_;
     std::string format_;
     Directory units_;
+    FormerLabels former_labels_;
     std::optional<CsvWriter> table_;
     std::optional<LogMap> map_;
 };

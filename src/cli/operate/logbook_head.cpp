@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "bundle/names_file.h"
 #include "cli/operate/log_source.h"
 #include "cli/operate/stopped_node.h"
 #include "core/base/names.h"
@@ -74,6 +75,11 @@ std::string read_logbook_head(const NodeTarget& node) {
     for (const UnitLabel& unit : read_directory(node).units) {
         head["names"].push_back(Document::array({unit.id, unit.name}));
     }
+    FormerLabels names = read_past_zones(node).labels;
+    for (auto& [key, label] : names.until) {
+        label = {label.id, label.name};
+    }
+    head["labels"] = former_labels_to_json(names);
     const std::string notes = node.bundle() ? saved_notes(node, head) : running_notes(node, head);
     return to_line(head) + notes;
 }

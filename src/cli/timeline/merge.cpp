@@ -59,6 +59,31 @@ bool goes_before(const TimelineRow& note, const TimelineRow& entry) {
     return note.after < entry.index ? note.time <= entry.time : note.time < entry.time;
 }
 
+// Of its console and its targets. A logbook of release 3.0.0 has past names only in its receipts.
+Directory names_then(const LogLine& line, std::span<TimelineSource* const> sources, const Directory& newest) {
+    const Entry& entry = line.entry;
+    const auto knowledge = [](const TimelineSource* source) {
+        return source->head().former_names.until.size();
+    };
+    const FormerLabels& former = std::ranges::max(sources, {}, knowledge)->head().former_names;
+    std::map<NodeId, std::string> names{{entry.console, former.at(entry.console, entry.index, newest).name}};
+    for (const NodeId target : entry.targets) {
+        names[target] = former.at(target, entry.index, newest).name;
+    }
+    if (former.until.empty() && !entry.zone && line.record && !line.record->receipts.empty()) {
+        for (const nlohmann::json& receipt : nlohmann::json::parse(line.record->receipts)) {
+            if (const nlohmann::json name = receipt.value("name", nlohmann::json{}); name.is_string()) {
+                names[receipt.at("target").get<NodeId>()] = name;
+            }
+        }
+    }
+    Directory units;
+    for (const auto& [id, name] : names) {
+        units.add({id, name});
+    }
+    return units;
+}
+
 }  // namespace
 
 TimelineMerge::TimelineMerge(std::vector<TimelineSource> sources) : sources_(std::move(sources)) {
@@ -167,7 +192,12 @@ std::optional<TimelineRow> TimelineMerge::row_of(const LogLine& line, const Sour
         }
         names.push_back(source->name());
     }
-    std::optional<TimelineRow> row = entry_row(line, units_, is_in_force);
+    const Directory units =
+        line.entry.verdict == Verdict::order ? units_ : names_then(line, agreeing, units_);
+    std::optional<TimelineRow> row = entry_row(line, units, is_in_force);
+    if (row) {
+        row->console_name = units.label_of(row->console).name;
+    }
     if (row && row->kind == "command") {
         senders_.insert(row->console);
     }

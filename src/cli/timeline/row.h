@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "core/base/types.h"
@@ -14,6 +15,7 @@ struct TimelineRow {
     LogIndex index = 0;  // of its entry; 0 if it is a console's note
     LogIndex after = 0;  // a note's console had the log this far
     NodeId console{};
+    std::optional<std::string> console_name;  // at its index; nothing for its newest
     std::string text;
     std::string targets;
     std::string subject;

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "bundle/names_file.h"
 #include "cli/operate/logbook_head.h"
 #include "core/base/names.h"
 #include "core/base/require.h"
@@ -72,6 +73,7 @@ void TimelineSource::read_head() {
         mesh_ = *mesh;
         head_.console = line.at("console").get<NodeId>();
         line.at("names").get_to(head_.names);
+        head_.former_names = former_labels_in(line);
         line.at("orders").get_to(head_.orders);
         head_.orders_through = line.at("orders_through");
         for (next_line(); !line_.empty() && (line = nlohmann::json::parse(line_)).contains("kind");

@@ -4,6 +4,7 @@
 
 #include "cli/operate/line_reader.h"
 #include "cli/timeline/row.h"
+#include "core/port/former_roster.h"
 #include "daemon/api/log_line.h"
 
 namespace emberline {
@@ -18,6 +19,7 @@ struct SourceNote {
 struct SourceHead {
     std::optional<NodeId> console;
     std::map<NodeId, std::string> names;
+    FormerLabels former_names;
     std::set<LogIndex> orders;    // those in force
     LogIndex orders_through = 0;  // that list is whole up to here
     std::vector<SourceNote> notes;

@@ -46,7 +46,7 @@ TimelineFile::TimelineFile(const std::filesystem::path& path) : file_(checked(pa
 }
 
 void TimelineFile::add(const TimelineRow& row, const Directory& units) {
-    const std::string name = printable(units.label_of(row.console).name);
+    const std::string name = printable(row.console_name.value_or(units.label_of(row.console).name));
     if (!table_) {
         file_.out() << (std::exchange(has_rows_, true) ? "," : "")
                     << script_text(Document::array({row.time, row.kind, row.index, row.console, name,

@@ -82,7 +82,8 @@ void EventRoutes::read(const HttpRequest& request, const ExchangePointer& exchan
             lines += to_line({{"id", hex_name(event.id)},
                               {"cursor", hex_name(event.cursor)},
                               {"node", event.unit},
-                              {"name", text_or_null(node.roster().directory().label_of(event.unit).name)},
+                              {"name", text_or_null(node.roster().name_at(
+                                           event.unit, event.heard_before.value_or(end_of_log)))},
                               {"text", printable(event.text)},
                               {"age_min_s", pace.real(event.age) / std::chrono::seconds{1}}});
         }

@@ -3,6 +3,8 @@
 #include <boost/algorithm/string.hpp>
 #include <nlohmann/json.hpp>
 
+#include "core/base/short_text.h"
+
 namespace emberline {
 namespace {
 
@@ -41,10 +43,16 @@ Family counterpart_of(Family meant) {
     return meant == Family::barrier ? Family::alarm : Family::barrier;
 }
 
-// As "close the gates and sound the sirens" does.
+// As "close the gates and sound the sirens" does. A "stop" may be a gate's own, or a bus's.
 bool also_speaks_to_others(const Bytes& payload, Family meant) {
     const Family others = counterpart_of(meant);
-    return std::ranges::count(words_in(payload, " \t\r\n:.,;!\"=&+/()"), others, family_of_action) > 0;
+    const auto mentions = [&](std::string_view word) {
+        return boost::icontains(std::string{payload.begin(), payload.end()}, word);
+    };
+    return std::ranges::any_of(words_in(payload, " \t\r\n:.,;!\"=&+/()"), [&](const std::string& word) {
+        return family_of_action(word) == others &&
+               (word != "stop" || mentions("siren") || mentions("horn") || mentions("alarm"));
+    });
 }
 
 bool is_usual_topic(std::string_view word) {
@@ -57,8 +65,8 @@ std::string action_in(const Bytes& payload) {
     if (const auto object = nlohmann::json::parse(payload, nullptr, false); object.is_object()) {
         const nlohmann::json topic = object.value("topic", nlohmann::json(""));
         const nlohmann::json action = object.value("action", nlohmann::json{});
-        const bool is_usual = topic.is_string() && is_usual_topic(topic.get<std::string>());
-        return is_usual && action.is_string() ? boost::to_lower_copy(action.get<std::string>()) : "";
+        const bool is_usual = topic.is_string() && is_usual_topic(plain_name(topic.get<std::string>()));
+        return is_usual && action.is_string() ? plain_name(action.get<std::string>()) : "";
     }
     std::vector<std::string> words = words_in(payload, " \t\r\n:.,;!");
     words.resize(2);
@@ -71,7 +79,7 @@ void mark_bystanders(const Submission& submission, const RosterLog& roster, Comm
     const std::string action =
         submission.zone.empty() && !submission.named_units ? "" : action_in(submission.payload);
     const Family meant = family_of_action(action);
-    if (meant == Family::none || also_speaks_to_others(submission.payload, meant)) {
+    if (meant == Family::none) {
         return;
     }
     const auto family = [&](const Receipt& receipt) {
@@ -80,13 +88,15 @@ void mark_bystanders(const Submission& submission, const RosterLog& roster, Comm
     if (std::ranges::count(progress.receipts, meant, family) == 0) {
         return;
     }
+    // A gate may stop too.
+    const bool is_for_both = action == "stop" || also_speaks_to_others(submission.payload, meant);
     for (Receipt& receipt : progress.receipts) {
         if (submission.named_units && std::ranges::count(*submission.named_units, receipt.target) > 0) {
             continue;
         }
-        // A blank or unknown kind may be a gate's, and a gate may stop too.
+        // A blank or unknown kind may be a gate's.
         if (const Family own = family(receipt);
-            own == Family::passive || (own == counterpart_of(meant) && action != "stop")) {
+            own == Family::passive || (own == counterpart_of(meant) && !is_for_both)) {
             receipt.stands_by = receipt.state < ReceiptState::done;
         }
     }

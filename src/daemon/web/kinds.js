@@ -32,7 +32,7 @@ export const sideOf = (unit) => Object.entries(actionsOf(unit) || {}).find(([, a
 // The action that a command begins with, after its topic if it has one.
 export function actionIn(text) {
   try {
-    return JSON.parse(text).action.toLowerCase();
+    return JSON.parse(text).action.trim().toLowerCase();
   } catch {
     const [first, second] = text.trim().toLowerCase().split(/[\s:]+/).map((word) => word.replace(/[.,;!]+$/, ""));
     return KINDS.has(first) && second ? second : first;
@@ -44,7 +44,7 @@ export const kindsOf = (units) => new Set(units.map(({ kind }) => KINDS.get(kind
 function hasOtherTopic(text) {
   try {
     const { topic = "" } = JSON.parse(text);
-    return topic !== "" && !KINDS.has(topic);
+    return typeof topic !== "string" || (topic.trim() !== "" && !KINDS.has(topic.trim().toLowerCase()));
   } catch {
     return false;
   }
@@ -56,9 +56,10 @@ export function standsBy({ kind }, text, kindsInZone) {
   const action = actionIn(text);
   const meant = actionsWith(action);
   const others = meant === BARRIER ? ALARM : BARRIER;
-  const isForOthersToo = text.toLowerCase().split(/[\s:.,;!"=&+/()]+/).some((word) => takes(others, word));
-  return Boolean(meant && kindsInZone?.has(meant)) && !isForOthersToo && !hasOtherTopic(text)
-    && (PASSIVE_KINDS.includes(kind) || (KINDS.get(kind) === others && action !== "stop"));
+  const isForBoth = action === "stop" || text.toLowerCase().split(/[\s:.,;!"=&+/()]+/)
+    .some((word) => takes(others, word) && (word !== "stop" || /siren|horn|alarm/i.test(text)));
+  return Boolean(meant && kindsInZone?.has(meant)) && !hasOtherTopic(text)
+    && (PASSIVE_KINDS.includes(kind) || (KINDS.get(kind) === others && !isForBoth));
 }
 
 // Such as "9 gates".

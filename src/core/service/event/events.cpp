@@ -123,7 +123,7 @@ SavedEvents::Item& Events::keep(Instant now, const UnitEvent& event) {
     if (heard_.items().size() >= kept_events_max) {
         heard_.erase(heard_.items().begin());
     }
-    return heard_.add(now, event, EventCursor{random_.next()});
+    return heard_.add(now, event, EventCursor{random_.next()}, host_.tip() + 1);
 }
 
 void Events::hear(Instant now, const Notice& bulletin) {
@@ -250,7 +250,7 @@ std::vector<HeardEvent> Events::heard(Instant now, std::optional<EventCursor> af
     std::vector<HeardEvent> events;
     for (auto item = heard_.items().rbegin(); item != heard_.items().rend() && item->second.cursor != after;
          ++item) {
-        events.push_back({item->second.at(now), item->second.cursor});
+        events.push_back({item->second.at(now), item->second.cursor, item->second.heard_before});
     }
     std::ranges::reverse(events);
     return events;

@@ -12,6 +12,7 @@ public:
     struct Item : HeldEvent {
         EventCursor cursor{};
         bool is_spread = false;  // a bulletin has named it for long enough
+        std::optional<LogIndex> heard_before;
         // The rest is not saved.
         WriteId write = 0;
         std::optional<Instant> due;  // to be sent
@@ -23,7 +24,8 @@ public:
 
     SavedEvents(std::string prefix, const Records& records, WriteQueue& writes, Instant now);
 
-    Item& add(Instant now, const UnitEvent& event, EventCursor cursor = {});
+    Item& add(Instant now, const UnitEvent& event, EventCursor cursor = {},
+              std::optional<LogIndex> heard_before = {});
     WriteId save(std::uint64_t number, const Item& item);
     void erase(Items::iterator item);
     [[nodiscard]] Items::iterator find(const UnitEvent& event);

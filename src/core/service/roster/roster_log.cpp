@@ -19,13 +19,18 @@ LogIndex known_after(const FoundingRoster& founding) {
 
 RosterLog::RosterLog(FoundingRoster founding)
     : directory_(founding.directory),
+      former_labels_(std::move(founding.former.labels)),
       only_of_(founding.only_of),
       founding_known_after_(known_after(founding)) {
     for (const NodeId id : founding.ids) {
         histories_[id].is_listed = true;
     }
     const bool has_former = founding.former.known_after < founding.inherited;
+    const bool has_former_labels = !former_labels_.until.empty();
     for (const UnitLabel& unit : directory_.units) {
+        if (has_former_labels) {  // what those leave out is not known
+            former_labels_.until.try_emplace({unit.id, founding.inherited}, UnitLabel{unit.id});
+        }
         histories_[unit.id].is_listed = true;
         renew_spells(has_former ? founding.inherited : 0, unit.id);
     }
@@ -154,7 +159,7 @@ void RosterLog::set_holder(NodeId id, const Holder& holder) {
 
 void RosterLog::set_label(LogIndex index, UnitLabel label) {
     const NodeId id = label.id;
-    histories_[id].former_labels.try_emplace(index, directory_.label_of(id));
+    former_labels_.until.try_emplace({id, index}, directory_.label_of(id));
     std::vector<UnitLabel>& units = directory_.units;
     auto place = std::ranges::lower_bound(units, id, {}, &UnitLabel::id);
     if (place != units.end() && place->id == id) {
@@ -250,17 +255,7 @@ std::vector<NodeId> RosterLog::called(std::string_view name) const {
 }
 
 UnitLabel RosterLog::label_at(NodeId id, LogIndex index) const {
-    const std::map<LogIndex, UnitLabel>& former = history_of(id).former_labels;
-    const auto label = former.lower_bound(index);
-    return label != former.end() ? label->second : directory_.label_of(id);
-}
-
-Directory RosterLog::labels_at(std::span<const NodeId> rising_ids, LogIndex index) const {
-    Directory labels;
-    for (const NodeId id : rising_ids) {
-        labels.add(label_at(id, index));
-    }
-    return labels;
+    return former_labels_.at(id, index, directory_);
 }
 
 std::vector<NodeId> RosterLog::members(std::string_view zone, LogIndex index) const {
@@ -341,7 +336,11 @@ bool RosterLog::may_have_heir(NodeId id, AdminNumber known, LogIndex index) cons
 
 FormerRoster RosterLog::past(LogIndex entries) const {
     FormerRoster past{.known_after = zones_known_after(no_node)};
+    for (const auto& [key, label] : former_labels_.until) {
+        past.labels.until.try_emplace({label.id, std::min(key.second, entries)}, label);
+    }
     for (const auto& [id, history] : histories_) {
+        past.labels.until.try_emplace({id, entries}, directory_.label_of(id));
         for (const Spell& spell : history.spells) {
             if (spell.after < std::min(spell.through, entries)) {
                 past.spells.push_back({id, spell.zone, spell.after, std::min(spell.through, entries)});

@@ -75,7 +75,6 @@ public:
     // Whatever is said of an entry goes by these, with its index.
     [[nodiscard]] UnitLabel label_at(NodeId id, LogIndex index) const;
     [[nodiscard]] std::string name_at(NodeId id, LogIndex index) const { return label_at(id, index).name; }
-    [[nodiscard]] Directory labels_at(std::span<const NodeId> rising_ids, LogIndex index) const;
 
     // A retired id is in no zone. A zone is spelled as in an entry.
     [[nodiscard]] std::vector<NodeId> members(std::string_view zone, LogIndex index = end_of_log) const;
@@ -120,9 +119,8 @@ private:
         std::vector<Spell> spells;
         std::vector<Change> changes;
         std::vector<Change> names_lost;
-        std::map<LogIndex, UnitLabel> former_labels;  // by the last index of each
-        std::optional<LogIndex> labelled_at;          // first, by a record
-        bool is_listed = false;                       // it is on the roster, or was until it retired
+        std::optional<LogIndex> labelled_at;  // first, by a record
+        bool is_listed = false;               // it is on the roster, or was until it retired
     };
 
     [[nodiscard]] const UnitHistory& history_of(NodeId id) const;
@@ -134,6 +132,7 @@ private:
     void end_change(LogIndex index, const UnitRecord& last);
 
     Directory directory_;
+    FormerLabels former_labels_;
     std::map<NodeId, UnitHistory> histories_;
     std::optional<NodeId> only_of_;
     LogIndex founding_known_after_;

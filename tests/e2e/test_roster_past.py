@@ -1,0 +1,87 @@
+"""What is said of a command or an event stays the same when the roster changes."""
+
+import csv
+import json
+import shutil
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+from live_mesh import LiveMesh, eventually
+from test_roster_changes import MACED, PENDING, Cli, Field, reached
+
+KEY = "9f1c2d3e-aaaa-4bbb-8ccc-000000000001"
+
+
+@pytest.fixture
+def field(make_mesh: Callable[..., LiveMesh], cli: Cli) -> Field:
+    made = Field(make_mesh(consoles=3, relays=6), cli)
+    made.found()
+    eventually(lambda: made.base.status()["caught_up"] and made.truck.status()["caught_up"])
+    return made
+
+
+def test_a_retry_to_a_list_is_its_first_try_after_a_unit_has_joined(field: Field) -> None:
+    query = {"targets": "zone:south,7,zone:north,siren", "retry_key": KEY, "wait": "delivered"}
+    first = field.base.send(MACED, **query)
+    field.rows[8] = "gate,new-gate,north"
+    field.provision(code=PENDING)
+    field.switch_on(field.new)
+    eventually(lambda: 8 in [row["node"] for row in field.truck.call("GET", "/v1/roster").lines])
+    retry = field.truck.send(MACED, **query)
+    assert (retry["repeat"], retry["index"], retry["receipts"]) == (True, first["index"], first["receipts"])
+    [entry] = field.truck.call("GET", "/v1/log", target="zone:north").lines
+    assert entry["wording"] == {"zones": ["north", "south"], "members": [4, 5], "numbered": [7]}
+
+
+def test_exports_and_events_keep_the_names_and_places_of_their_time(field: Field) -> None:
+    def relabel(console: str, gate: str, latitude: float) -> None:
+        (folder / "labels.csv").write_text(
+            f"id,kind,name,latitude,longitude\n1,console,{console},{latitude},7.11\n4,gate,{gate},{latitude},7.12\n")
+        field.cli("provision", "labels.csv", "--rename", "--data", field.base.data)
+
+    def row_in(file: str) -> dict[str, str]:
+        return next(row for row in csv.DictReader((folder / file).read_text().splitlines()) if row["text"] == "open")
+
+    folder = field.mesh.folder
+    relabel("base", "east-gate", 45.12345)
+    field.base.send("open", targets="east-gate", wait="delivered")
+    field.gate.call("POST", "/v1/events", b"smoke")
+    eventually(lambda: field.base.call("GET", "/v1/events").lines)
+    relabel("camp", "school-gate", 45.13345)
+    assert [event["name"] for event in field.base.call("GET", "/v1/events").lines] == ["east-gate"]
+    for file in "log.csv", "log.geojson", "base.logbook":
+        field.cli("log", "export", file, "--data", field.base.data)
+    field.cli("timeline", "base.logbook", "--out", "timeline.csv")
+    assert row_in("log.csv")["console_name"] == row_in("timeline.csv")["console_name"] == "base"
+    assert row_in("timeline.csv")["targets"] == "east-gate"
+    [point] = [one for one in json.loads((folder / "log.geojson").read_text())["features"] if one["geometry"]]
+    assert point["properties"]["target_name"] == "east-gate"
+    assert point["geometry"]["coordinates"] == pytest.approx([7.12, 45.12345])
+
+
+def test_a_restored_register_puts_a_unit_in_its_zone_that_only_a_bundle_has_listed(field: Field) -> None:
+    backup = (field.folder / "mesh.json").read_bytes()
+    field.rows |= {3: "console,van,", 8: "gate,new-gate,south"}
+    field.provision(code=PENDING)
+    field.switch_on(field.late_console)
+    eventually(lambda: field.late_console.status()["source"] and field.late_console.status()["caught_up"])
+    (field.folder / "mesh.json").write_bytes(backup)
+    shutil.rmtree(field.folder / "8")
+    field.cli("revoke", "--update-register", "--data", field.late_console.data)
+    field.provision("--data", field.late_console.data)
+    receipts = field.late_console.send("close", targets="zone:south")["receipts"]
+    assert [receipt["target"] for receipt in receipts] == [6, 8]
+    assert reached(field.base, "zone:north") == [4, 5]
+
+
+def test_a_bundle_with_no_names_of_its_own_mesh_is_refused(cli: Cli, tmp_path: Path) -> None:
+    (tmp_path / "roster.csv").write_text("id,role,zone\n1,console,north\n")
+    for folder in "ours", "theirs":
+        cli("provision", "roster.csv", "--out", folder)
+    names = tmp_path / "ours/1/names.json"
+    (tmp_path / "empty.jsonl").touch()
+    for lose in lambda: shutil.copy(tmp_path / "theirs/1/names.json", names), names.unlink:
+        lose()
+        refusal = cli("log", "import", "empty.jsonl", "--bundle", "ours/1", "--data", "data", code=2)
+        assert "lacks its names.json" in refusal.stderr
