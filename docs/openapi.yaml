@@ -96,6 +96,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/after"
         - {name: follow, in: query, schema: {type: boolean}, description: "Wait for further entries."}
+        - $ref: "#/components/parameters/stale"
       responses:
         "200":
           description: An entry on each line and, unless it follows, an end line
@@ -526,6 +527,7 @@ components:
       properties:
         end: {type: boolean}
         cursor: {type: string, description: "Of the log's last entry, whomever that names."}
+        run: {type: string, description: "It changes whenever the node starts."}
         newest_live: {type: integer, format: int64, nullable: true, description: "The newest of the log's last 32 entries that is not `catch_up`."}
         newest_off_roster: {type: integer, format: int64, nullable: true, description: "The newest index at which this id was retired, this unit had lost it, or the log did not yet have its zones. What was commanded before may have been superseded unseen."}
         newest_unjudged: {type: integer, format: int64, nullable: true, description: "The newest entry to this unit that was left out as `unproven` or `unknown`."}
@@ -565,6 +567,8 @@ components:
         age_s: {type: number, nullable: true, description: "Its age when this line was written, rounded up; null if unknown."}
         catch_up: {type: boolean, description: "It is not live, so a later entry may supersede it already."}
         before_installation: {type: boolean, description: "It is older than this node's data folder, or may be."}
+        own_name: {type: string, nullable: true, description: "If this unit is a target: the name that it had at that index."}
+        reported: {type: string, enum: [done, failed], description: "What this unit has reported of it, if that is among its last 256 reports."}
         vs_installation: {type: string, enum: [before, after, unknown], description: "Which of the two the node can prove. It proves `before` only until its folder's first restart."}
         age_min_s: {type: number, description: "It is at least this old."}
         age_max_s: {type: number, nullable: true, description: "It is at most this old; null if there is no bound. Unlike `age_s`, it outlasts a restart."}

@@ -37,7 +37,7 @@ RULE_LISTS = (
     ("revocation_rules.toml", "src/core", Suite("sim_tests", "*")),
     ("roster_rules.toml", "src/core", Suite("sim_tests", "*ZoneStory.*:StaleConsoleStory.*:RosterStory.*")),
     ("receipt_rules.toml", "src/core/service", Suite("core_tests", "Receipt*")),
-    ("act_rules.toml", "src/cli/act", Suite("cli_tests", "Gate.*:Siren.*")),
+    ("act_rules.toml", "src/cli/act", Suite("cli_tests", "Gate.*:Siren.*:Event.*:TwoTopics.*:ActModel.*")),
     ("health_rules.toml", "src/core", Suite("sim_tests", "*")),
 )
 

@@ -14,7 +14,7 @@ parser.add_argument("horn", nargs="+", help="the program that sounds the horn, a
 options = parser.parse_args()
 os.environ["PATH"] = os.pathsep.join([*os.get_exec_path(), f"{sys.path[0]}/../../build/release"])  # in a checkout
 
-# This horn stops by itself, so "stop" runs nothing.
+# "stop" ends the horn's program with SIGTERM, at which that must fall silent, and runs nothing else.
 os.execvp(os.environ.get("EMBERLINE", "emberline"), [
     "emberline", "act", "siren", "--actions", "sound,stop", "--safe", "stop", "--once", "--late", options.within,
     "--timeout", "600", "--data", options.data, "--state", f"{options.state}.act",

@@ -1,12 +1,14 @@
 #include <fmt/format.h>
 
 #include <boost/asio/io_context.hpp>
+#include <boost/crc.hpp>
 #include <csignal>
 #include <nlohmann/json.hpp>
 #include <thread>
 
 #include "cli/act/actuator.h"
 #include "cli/act/program_runner.h"
+#include "cli/act/state_folder.h"
 #include "cli/bridge/boot_clock.h"
 #include "cli/commands.h"
 #include "cli/operate/node_target.h"
@@ -46,6 +48,15 @@ std::filesystem::path state_folder(const ActOptions& options) {
     return options.state ? folder : folder += ".act";
 }
 
+// The words may hold a secret, and need not be text.
+std::string fingerprint(const std::vector<std::string>& words) {
+    boost::crc_32_type sum;
+    for (const std::string& word : words) {
+        sum.process_bytes(word.c_str(), word.size() + 1);
+    }
+    return std::to_string(sum.checksum());
+}
+
 // Returns early if the unit gets a command, or its node stops.
 void await_command(const NodeTarget& node, const std::string& after, Seconds most) {
     if (most <= retry_interval) {  // a follower that has left keeps its place at the node for a while
@@ -69,9 +80,9 @@ void await_command(const NodeTarget& node, const std::string& after, Seconds mos
     topic.once = options.once;
     topic.within_s = options.within_s;
     const std::filesystem::path path = state_folder(options);
-    const act::StateFolder folder{path, topic.name};
+    act::StateFolder folder{path, topic.name};
     const act::ProgramRunner runner{options.program, Seconds{options.timeout_s},
-                                    (std::filesystem::canonical(path) / topic.name).string()};
+                                    (std::filesystem::weakly_canonical(path) / topic.name).string()};
     std::string told;
     const auto note = [&](const std::string& words) {
         if (std::exchange(told, words) != words) {
@@ -84,28 +95,30 @@ void await_command(const NodeTarget& node, const std::string& after, Seconds mos
         return call_node(options.node.address(),
                          {.method = method, .target = target, .patience = 2 * answer_patience});
     };
-    const auto save = [&](const act::TopicState& state) {
+    const auto save = [&](std::string_view text) {
         try {
-            folder.save(state);
+            folder.save(text);
             return true;
         } catch (const std::system_error& error) {
             note(error.what());
             return false;
         }
     };
-    act::Actuator actuator{
-        topic,
-        options.late_s,
-        folder.load(),
-        {.node = call,
-         .run =
-             [&](const act::Pending& command) { return runner.run(command.request.action, command.payload); },
-         .save = save,
-         .other_topics = [&] { return folder.others(); },
-         .now_s = [] { return Seconds{WallClock::now().time_since_epoch()}.count(); },
-         .sleep = [](double seconds) { std::this_thread::sleep_for(Seconds{seconds}); },
-         .note = note,
-         .boot = this_boot()}};
+    act::Actuator actuator{topic,
+                           options.late_s,
+                           folder.load(),
+                           {.node = call,
+                            .run =
+                                [&](const act::Pending& command, const std::function<bool()>& must_stop) {
+                                    return runner.run(topic.as_declared(command.request.action),
+                                                      command.payload, must_stop);
+                                },
+                            .save = save,
+                            .other_topics = [&] { return folder.others(); },
+                            .now_s = [] { return Seconds{WallClock::now().time_since_epoch()}.count(); },
+                            .note = note,
+                            .boot = this_boot(),
+                            .program = fingerprint(options.program)}};
     for (;;) {
         try {
             const Seconds wait{actuator.step()};
@@ -113,9 +126,6 @@ void await_command(const NodeTarget& node, const std::string& after, Seconds mos
             continue;
         } catch (const CommandFailure& failure) {
             note(failure.what() + std::string{"; trying again"});
-            if (failure.code() == ExitCode::unreachable) {
-                actuator.on_outage();
-            }
         } catch (const InputError& error) {  // such as a token, which a node's new bundle changes
             note(error.what() + std::string{"; trying again"});
         } catch (const nlohmann::json::exception&) {

@@ -78,6 +78,8 @@ public:
     // entry. A failure may have a reason, which is a short text or throws InputError.
     std::optional<TakenReport> report_outcome(Instant now, LogIndex index, Outcome outcome,
                                               std::string reason = {});
+    // The report that stands, unless it is too old to be kept.
+    [[nodiscard]] std::optional<Outcome> reported_outcome(LogIndex index) const;
     // What its application says of this unit, until it says more or the node restarts. Throws InputError.
     void report_state(UnitState state);
     // Tells the consoles, outside the order. Nothing if too many wait here. Throws InputError.

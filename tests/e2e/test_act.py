@@ -80,3 +80,25 @@ def test_a_failed_move_is_reported_though_the_launcher_ignores_its_children(unit
               "os.execv(sys.argv[1], sys.argv[1:])")
     unit.start("valve", script="exit 1", launcher=(sys.executable, "-c", launch))
     assert unit.ask("valve 5") == "program ended with 1"
+
+
+def test_the_program_gets_an_action_as_it_was_declared(unit):
+    unit.start("gate", "--actions", "gate_up,DOWN", "--safe", "down")
+    assert [unit.ask(text) for text in ("Gate-Up", '{"topic": null, "action": "down"}')] == ["done"] * 2
+    assert unit.moves() == ["gate_up", "DOWN"]
+
+
+def test_stop_ends_a_sounding(unit):
+    unit.start("siren", "--actions", "sound,stop", "--safe", "stop", "--once",
+               script='echo $1 >> moves; [ $1 = stop ] || sleep 600')
+    assert unit.ask("stop") == "done"
+    sounding = unit.order("sound")
+    eventually(lambda: "sound" in unit.moves())
+    assert (unit.ask("stop"), unit.outcome(sounding)) == ("done", "stopped")
+
+
+def test_one_topic_does_not_confirm_for_another(unit):
+    unit.start("siren", "--actions", "sound,stop", "--safe", "stop", "--once")
+    unit.start("pump", "--actions", "start,stop", "--safe", "stop", script='[ $1 = start ] || { sleep 1; exit 1; }')
+    eventually(lambda: len(list(unit.mesh.folder.glob("**/*.act/*.json"))) == 2)
+    assert unit.ask("stop") in ("program ended with 1", "pump failed")

@@ -138,7 +138,7 @@ def test_the_act_service_runs_the_manuals_first_actuator(unpack, lone_console, t
     program, *arguments = shlex.split(f"{root}{start}".replace(f"${name}", value))
     lone_console.mesh.spawn(*arguments, program=program)
     lone_console.send(b"close", targets=lone_console.id, wait="confirmed")
-    assert (tmp_path / "pins").read_text().endswith("27=1\n")
+    assert re.findall("gpiochip0 (.*)", (tmp_path / "pins").read_text()) == ["17=0 27=0", "27=1", "17=0 27=0"]
 
 
 def test_an_integrator_links_the_installed_libraries(unpack, emberline, cli, repository, tmp_path):

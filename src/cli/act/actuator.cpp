@@ -3,23 +3,16 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <map>
+#include <nlohmann/json.hpp>
 #include <utility>
 
 #include "cli/operate/node_target.h"
-#include "core/base/short_text.h"
-#include "daemon/http/exchange.h"
-#include "daemon/http/url.h"
 
 namespace emberline::act {
 namespace {
 
-// These six are multiplied by the radio's slow-down.
+// These two are multiplied by the radio's slow-down.
 constexpr double within_default_s = 60;
-constexpr double settle_s = 5;  // a node that hears the mesh learns within this that it has missed something
-constexpr double safe_held_s = 20;  // at most, since a node that is paused or cut off may never learn more
-constexpr double doubt_held_s = 20;
-constexpr double evidence_lead_s = 5;  // by which the evidence for a timed move may precede its start
 constexpr double position_late_default_s = 20;  // the mesh answers a request for evidence only every 10 s
 
 constexpr double event_late_default_s = 2;
@@ -29,379 +22,415 @@ constexpr double idle_s = 5;
 constexpr double clock_speed_max = 20;  // of a node on a simulated medium, over this process's
 constexpr double reporting_s =
     2;  // at a stretch: each report waits for the card, and a command may have come
+constexpr double saves_ahead = 2;  // by the time of so many, an event is recorded before its start
+constexpr int evidence_looks = 2;  // one to learn what the node knows of, and one to see it delivered
 
-// One flood holds this many reports and reasons. More would hold up the report on the newest command.
-constexpr std::size_t owed_max = 64;
-constexpr std::size_t reasons_max = 15;
 constexpr std::size_t cursors_max = 64;
-
-template <typename T>
-void push_bounded(std::vector<T>& list, T value, std::size_t size_max) {
-    if (list.size() >= size_max) {
-        list.erase(list.begin());
-    }
-    list.push_back(std::move(value));
-}
-
-// An earlier report stands, or the node does not have that entry.
-bool is_final(const ApiReply& reply) {
-    const auto status = static_cast<HttpStatus>(reply.status);
-    return reply.ok() || reply.is_refusal("behind_cursor") || reply.is_refusal("not_a_target") ||
-           reply.is_refusal("invalid") ||
-           (reply.failure.empty() && (status == HttpStatus::conflict || status == HttpStatus::gone));
-}
+constexpr std::size_t outcomes_max = 256;
 
 }  // namespace
 
-bool Actuator::Spell::has_lasted(bool is_so, double now_s, double length_s) {
-    since_s_ = is_so ? std::optional{since_s_.value_or(now_s)} : std::nullopt;
-    return since_s_ && now_s - *since_s_ >= length_s;
-}
-
 Actuator::Actuator(Topic topic, std::optional<double> late_max_s, TopicState saved, Surroundings surroundings)
     : around_(std::move(surroundings)),
+      reporter_(around_.node, around_.now_s),
       state_(std::move(saved)),
       late_max_s_(late_max_s),
+      situation_{.once = topic.once, .boot = around_.boot},
       interrupted_(state_.begun),
+      is_new_(state_.unit == no_node),
       cursor_(state_.cursors.empty() ? "" : state_.cursors.back()) {
     state_.topic = std::move(topic);
-    if (std::exchange(state_.boot, around_.boot) != around_.boot) {
+    state_.program = around_.program;
+    if (std::exchange(state_.boot, around_.boot) != around_.boot || state_.topic.once) {
         state_.position = unknown_position;
     }
-    around_.save(state_);
-}
-
-void Actuator::on_outage() {
-    found_through_.reset();
-    lacking_nothing_ = holding_safe_ = doubting_ = {};
-    regain_position(false);
+    for (Pending& command : state_.commands) {
+        command.is_safe = is_safe(command);
+        command.since_s = around_.now_s();
+        command.may_have_happened |= state_.topic.once && command.cursor == interrupted_;
+        if (command.cursor.empty()) {
+            command.seen.expiry = Expiry::live;  // 3.0.0 kept the cursor of any last move that had an expiry
+        }
+    }
+    save();
 }
 
 double Actuator::step() {
-    view_ = view_node(around_.node);
-    serve(view_.id);
-    is_settled_ =
-        lacking_nothing_.has_lasted(view_.lacks_nothing, around_.now_s(), settle_s * view_.slowdown);
-    if (!view_.is_caught_up) {
-        on_outage();
-        return poll_s;
+    failure_ = nullptr;
+    const auto awaits_evidence = [&](const Pending& command) {
+        return !command.is_safe && !command.moved_in && command.late_s() >= 0 &&
+               (!command.known_at_start || command.known_at_start > situation_.delivered);
+    };
+    look();
+    for (int looks = 0; looks < evidence_looks && std::ranges::any_of(state_.commands, awaits_evidence);
+         ++looks) {
+        look();
     }
-    found_through_ = found_through_.value_or(view_.delivered);
-    limits_.slowdown = view_.slowdown;
-    limits_.within_s = state_.topic.within_s.value_or(within_default_s * view_.slowdown);
-    limits_.late_s = late_max_s_.value_or(state_.topic.once ? event_late_default_s
-                                                            : position_late_default_s * view_.slowdown);
-    const InboxReading reading = look();
-    // A move that was cut short left nothing in the state. Only its command, still past the cursor, shows it.
-    const auto is_move = [](const Pending& one) { return one.applies && one.request.fault.empty(); };
-    if (!std::exchange(has_read_, true) && std::ranges::any_of(reading.commands, is_move)) {
-        state_.position = unknown_position;
+    const std::optional<Pending> chosen = settle();
+    const bool has_moved = chosen && try_move(*chosen);
+    save();
+    const auto until_start_s = [&] { return situation_.now_s + next_start_s_ - around_.now_s(); };
+    if (situation_.is_caught_up) {
+        // Reports wait for the card, and must not make a move late.
+        const double allowed_s = std::min(reporting_s, until_start_s() - 2 * saves_ahead * save_s_);
+        ask_node([&] {
+            reporter_.pay(state_, other_topics(), is_move_near_ && !has_moved ? 0 : allowed_s,
+                          situation_.slowdown);
+        });
+        save();
     }
-    const double wait_s = deal_with(reading);
-    const bool is_quiet = is_settled_ && reading.commands.empty();
-    if (is_quiet && has_lost_position() && !may_repeat_move(reading)) {
-        state_.last_move = {};
-        around_.save(state_);
+    if (failure_) {
+        std::rethrow_exception(failure_);
     }
-    regain_position(is_quiet);
-    pay_reports();
-    return state_.owed.empty() && !has_lost_position() ? wait_s : std::min(wait_s, poll_s);
+    const bool is_busy = is_undecided_ || !situation_.is_caught_up || !state_.owed.empty();
+    const double left_s = std::max(until_start_s(), 0.0);
+    return chosen ? 0
+                  : std::min(left_s,
+                             std::clamp(left_s / clock_speed_max, close_poll_s, is_busy ? poll_s : idle_s));
+}
+
+void Actuator::ask_node(const std::function<void()>& requests) {
+    if (failure_) {
+        return;
+    }
+    try {
+        return requests();
+    } catch (const std::runtime_error&) {
+        failure_ = std::current_exception();
+    } catch (const nlohmann::json::exception&) {
+        failure_ = std::current_exception();
+    }
+    situation_.is_caught_up = situation_.is_refilling = false;
+    situation_.complete_since_s.reset();
+}
+
+void Actuator::look() {
+    ask_node([&] {
+        const double began_s = around_.now_s();
+        const NodeView view = view_node(around_.node);
+        serve(view.id);
+        gather_evidence(view);
+        Inbox inbox{around_.node, view, state_.topic};
+        for (OtherTopic& other : other_topics()) {
+            inbox.others.push_back(std::move(other.state.topic));
+        }
+        InboxReading reading = read_on(inbox);
+        read_again(inbox);
+        note_situation(view, reading, began_s);
+        if (std::exchange(cursor_, reading.end) != reading.end &&
+            (!reading.commands.empty() || state_.has_gone_back)) {
+            state_.cursors.push_back(cursor_);
+            keep_last(state_.cursors, cursors_max);
+        }
+        take_in(std::move(reading.commands));
+    });
+    const double now_s = around_.now_s();
+    const double passed_s = now_s - std::exchange(situation_.now_s, now_s);
+    for (Pending& command : state_.commands) {
+        if (!failure_) {
+            note_times(command);
+        } else if (command.seen.since_stamp_s) {
+            *command.seen.since_stamp_s += passed_s;  // a safe move keeps its time though the node is gone
+        }
+    }
 }
 
 // Another unit's cursor has passed this one's commands by, and its last move was not meant for this place.
 void Actuator::serve(NodeId unit) {
     if (state_.unit != no_node && state_.unit != unit) {
-        state_ = {.topic = state_.topic, .boot = state_.boot};
+        state_ = {.topic = state_.topic, .program = state_.program, .boot = state_.boot};
         cursor_.clear();
-        on_outage();
+        found_through_.reset();
+        is_new_ = true;
     }
     state_.unit = unit;
 }
 
-InboxReading Actuator::look() {
-    std::vector<Topic> others;
-    std::ranges::transform(around_.other_topics(), std::back_inserter(others), &TopicState::topic);
+// A relay may take 100 s to notice a cut, so silence does not show that nothing has called a move off. The
+// order must have passed its start. Each command was read before this view, so it is at least that late.
+void Actuator::gather_evidence(const NodeView& view) {
+    for (Pending& command : state_.commands) {
+        const std::optional<double> late_s = command.late_s();
+        if (!view.is_caught_up || view.is_refilling || command.is_safe || command.moved_in ||
+            command.known_at_start || !(late_s >= 0)) {
+            continue;
+        }
+        if (state_.topic.once || (view.evidence_age_s && view.evidence_age_s <= late_s)) {
+            command.known_at_start = view.newest;
+        } else if (const ApiReply reply = around_.node("POST", "/v1/renew-evidence"); !reply.ok()) {
+            fail_with(reply);
+        }
+    }
+}
+
+InboxReading Actuator::read_on(const Inbox& inbox) {
     std::optional<InboxReading> reading;
-    while (!(reading = read_inbox(around_.node, view_, cursor_, state_.topic, others))) {
+    while (!(reading = inbox.read_after(cursor_))) {
         if (!std::exchange(state_.has_gone_back, true)) {
             around_.note("the node no longer has the log that it gave; going back in it");
         }
         std::erase(state_.cursors, cursor_);
         cursor_ = state_.cursors.empty() ? "" : state_.cursors.back();
     }
-    for (Pending& command : reading->commands) {
-        // What it did in a history that is given up may have been later than any of these.
-        command.restores = !state_.topic.once && !state_.has_gone_back && command.index <= found_through_;
-        if (command.cursor == state_.timely) {
-            command.expiry = Expiry::live;  // which is for its arrival: a sequence may last longer
-        }
-    }
-    end_ = reading->end;
     return std::move(*reading);
 }
 
-double Actuator::deal_with(const InboxReading& reading) {
-    const std::span<const Pending> commands = reading.commands;
-    const std::optional<std::size_t> place = choose(commands, limits_);
-    if (!place) {
-        pass_over(commands);
-        cursor_ = reading.end;
-        if (!commands.empty() || state_.has_gone_back) {
-            advance_to(reading.end);
-        }
-        return idle_s;
-    }
-    const Pending& chosen = commands[*place];
-    const Ruling ruling = chosen.cursor == interrupted_ ? Ruling{Ruling::Kind::refuse, "interrupted"}
-                                                        : rule_on(chosen, limits_);
-    const bool is_doubted = ruling.kind == Ruling::Kind::doubt;
-    if (!doubting_.has_lasted(is_doubted, around_.now_s(), doubt_held_s * view_.slowdown) && is_doubted) {
-        lacking_nothing_ = {};  // a node that was cut off learns the time before what it has missed
-        return poll_s;
-    }
-    if (ruling.kind != Ruling::Kind::refuse) {
-        ask_for_evidence(chosen);
-    }
-    if (ruling.kind == Ruling::Kind::early) {
-        if (std::exchange(state_.timely, chosen.cursor) != chosen.cursor) {
-            around_.save(state_);
-        }
-        const double left_s = -chosen.late_s.value();
-        const double wait_s = std::min(left_s, std::clamp(left_s / clock_speed_max, close_poll_s, idle_s));
-        if (*place == 0) {
-            return wait_s;
-        }
-        // Those before it are called off now, but a safe one holds until then.
-        const InboxReading before{{commands.begin(), commands.begin() + static_cast<std::ptrdiff_t>(*place)},
-                                  commands[*place - 1].cursor,
-                                  reading.live};
-        if (const auto safe = choose(before.commands, limits_);
-            safe && commands[*safe].is_safe && !commands[*safe].request.start_s) {
-            return std::min(wait_s, deal_with(before));
-        }
-        pass_over(before.commands);
-        advance_to(before.end);
-        return 0;
-    }
-    std::optional<std::string> failure = ruling.reason;
-    const bool is_obeyed = ruling.kind == Ruling::Kind::obey;
-    if (is_obeyed) {
-        failure = is_last_word(chosen, reading) ? obey(chosen) : std::nullopt;
-    }
-    if (!failure) {
-        return poll_s;
-    }
-    pass_over(commands, &chosen);
-    if (is_obeyed || !chosen.before_installation) {
-        owe(chosen, failure->empty(), *failure);
-    }
-    advance_to(reading.end, is_obeyed);
-    return 0;
-}
-
-bool Actuator::is_last_word(const Pending& command, const InboxReading& reading) {
-    const bool has_held = holding_safe_.has_lasted(command.is_safe && !view_.is_refilling, around_.now_s(),
-                                                   safe_held_s * view_.slowdown);
-    // A node that was frozen or cut off may never have known that it lacked this one, nor know of the next.
-    if (std::exchange(awaited_, command.cursor) != command.cursor) {
-        awaiting_ = {};
-    }
-    const bool has_waited =
-        command.is_safe || awaiting_.has_lasted(true, around_.now_s(), settle_s * view_.slowdown);
-    if (command.request.start_s) {
-        return !lacks_evidence(command, view_);
-    }
-    return reading.live >= command.index || (is_settled_ && has_waited) || has_held;
-}
-
-// A relay may take 100 s to notice a cut, so silence does not show that nothing has called a move off.
-// A siren keeps its turn though the mesh is gone.
-bool Actuator::lacks_evidence(const Pending& command, const NodeView& view) const {
-    return command.late_s && !command.is_safe && !state_.topic.once &&
-           (!view.evidence_age_s || *view.evidence_age_s > *command.late_s + evidence_lead_s * view.slowdown);
-}
-
-void Actuator::ask_for_evidence(const Pending& command) const {
-    if (lacks_evidence(command, view_) && command.late_s >= -evidence_lead_s * view_.slowdown) {
-        if (const ApiReply reply = around_.node("POST", "/v1/renew-evidence"); !reply.ok()) {
-            fail_with(reply);
+void Actuator::read_again(const Inbox& inbox) {
+    for (auto command = state_.commands.begin(); command != state_.commands.end();) {
+        const bool is_safe_position = command->moved_in && command->is_safe;
+        const bool is_settled =
+            is_safe_position || command->moved_in == around_.boot || command->cursor.empty();
+        if (is_settled && !state_.has_gone_back) {
+            ++command;
+        } else if (auto again = command->cursor.empty() ? std::nullopt : inbox.read_again(command->cursor)) {
+            command->request = std::move(again->request);
+            command->partners = std::move(again->partners);
+            command++->seen = again->seen;
+        } else if (is_safe_position) {
+            command->cursor.clear();
+            command++->index = 0;  // it holds until the new history has another
+        } else {
+            command = state_.commands.erase(command);
         }
     }
 }
 
-// A busy node always has something that it has yet to save.
-bool Actuator::has_all_before_start(const Pending& command) const {
-    NodeView view = view_node(around_.node);
-    if (lacks_evidence(command, view)) {
-        return false;  // this view, unlike the step's, is later than the command's reading
+void Actuator::note_situation(const NodeView& view, const InboxReading& reading, double began_s) {
+    if (std::exchange(node_run_, reading.run) != reading.run) {
+        found_through_.reset();
+        situation_.complete_since_s.reset();
     }
-    const LogIndex known = view.newest;
-    for (const double deadline_s = around_.now_s() + limits_.late_s;
-         view.delivered < known && around_.now_s() < deadline_s; view = view_node(around_.node)) {
-        around_.sleep(close_poll_s);
+    if (view.is_caught_up && !found_through_) {
+        found_through_ = view.delivered;
     }
-    return view.delivered >= known && !view.is_refilling && (state_.topic.once || view.is_in_touch);
+    const double now_s = around_.now_s();
+    Situation& now = situation_;
+    now.slowdown = view.slowdown;
+    now.within_s = state_.topic.within_s.value_or(within_default_s * view.slowdown);
+    now.late_max_s =
+        late_max_s_.value_or(now.once ? event_late_default_s : position_late_default_s * view.slowdown);
+    now.is_caught_up = view.is_caught_up;
+    now.is_in_touch = view.is_in_touch;
+    now.is_refilling = view.is_refilling;
+    if (std::exchange(now.delivered, view.delivered) != view.delivered) {
+        now.delivered_since_s = now_s;
+    }
+    // A node that was so slow to answer may have been frozen, and not yet know what it has missed.
+    const bool is_complete = view.is_caught_up && view.lacks_nothing && now_s - began_s < settle_s;
+    now.complete_since_s = is_complete ? std::optional{now.complete_since_s.value_or(now_s)} : std::nullopt;
+    now.live = reading.live;
+    now.off_roster = reading.off_roster;
 }
 
-// The last look before a move, since any request or write may have taken long.
-bool Actuator::still_holds(const Pending& command) {
-    if (command.request.start_s && !command.is_safe && !has_all_before_start(command)) {
-        return false;  // what it lacks may call this one off
+void Actuator::take_in(std::vector<Pending> commands) {
+    const auto is_reported = [](const Pending& command) { return command.seen.reported.has_value(); };
+    state_.was_lost |= is_new_ && std::ranges::any_of(commands, is_reported);
+    if (state_.has_gone_back) {
+        std::erase_if(commands, [&](const Pending& command) {
+            return state_.was_done(command.cursor).has_value() ||
+                   std::ranges::count(state_.commands, command.cursor, &Pending::cursor) > 0;
+        });
     }
-    const std::vector<Pending> commands = look().commands;
-    const auto again = std::ranges::find(commands, command.cursor, &Pending::cursor);
-    // A safe action yields to no later command, or a stream of them would starve it.
-    return again != commands.end() && rule_on(*again, limits_).kind == Ruling::Kind::obey &&
-           (command.is_safe ||
-            choose(commands, limits_) == static_cast<std::size_t>(again - commands.begin()));
+    const auto was_found = [&](const Pending& command) {
+        return command.index <= found_through_.value_or(command.index);
+    };
+    for (Pending& command : commands) {
+        command.since_s = around_.now_s();
+        command.is_timely = command.cursor == state_.timely;
+        // What it did in a history that is given up may have been later than any of these.
+        command.may_be_outdated = state_.has_gone_back;
+        const bool lacks_record = state_.was_lost || (is_new_ && command.seen.before_installation);
+        command.may_have_happened = state_.topic.once && (command.cursor == interrupted_ ||
+                                                          command.seen.is_surely_before_installation ||
+                                                          (lacks_record && was_found(command)));
+        state_.commands.push_back(std::move(command));
+    }
+    std::ranges::sort(state_.commands, {}, &Pending::index);
+    for (Pending& command : state_.commands) {
+        command.is_safe = is_safe(command);
+        command.was_found = was_found(command);
+        // A move that could not be saved left nothing in the file.
+        if (!has_read_ && !command.moved_in && command.seen.applies && command.request.fault.empty() &&
+            command.late_s().value_or(0) >= 0) {
+            state_.position = unknown_position;
+        }
+    }
+    if (situation_.is_caught_up) {
+        has_read_ = true;
+        is_new_ = state_.has_gone_back = state_.was_lost = false;
+    }
 }
 
-std::optional<std::string> Actuator::obey(const Pending& command) {
-    if (state_.topic.once && !command.is_safe) {
+void Actuator::note_times(Pending& command) const {
+    const bool is_early = command.late_s().value_or(0) < 0;
+    command.was_early |= is_early;
+    command.may_have_happened &= !is_early;
+    // In doubt, a safe one that is to wait counts as having come in time.
+    command.is_timely |=
+        command.seen.expiry == Expiry::live ||
+        (command.seen.expiry == Expiry::unknown && command.is_safe && is_early && situation_.is_caught_up);
+}
+
+std::optional<Pending> Actuator::settle() {
+    const std::vector<Fate> fates = decide(state_.commands, situation_);
+    std::optional<Pending> chosen;
+    std::vector<Pending> kept;
+    std::vector<Report> reports;
+    bool is_safe_due = false;
+    is_undecided_ = is_move_near_ = false;
+    next_start_s_ = std::numeric_limits<double>::infinity();
+    if (has_read_) {
+        state_.begun.clear();  // its command now has the record
+    }
+    for (auto fate = fates.begin(); Pending & command : state_.commands) {
+        const auto& [kind, reason] = *fate++;
+        if (kind == Fate::Kind::failed) {
+            record(command, reason);
+            // A unit that this one replaces may have carried out those from before its installation.
+            if (!command.seen.before_installation && !command.seen.reported) {
+                reports.push_back({command.cursor, false, reason});
+            }
+        }
+        if (kind == Fate::Kind::failed || kind == Fate::Kind::over) {
+            continue;
+        }
+        plan_for(command, kind);
+        if (kind == Fate::Kind::move) {
+            chosen = command;
+        }
+        is_safe_due |= command.is_safe && (kind == Fate::Kind::held || kind == Fate::Kind::move);
+        kept.push_back(std::move(command));
+    }
+    state_.commands = std::move(kept);
+    owe(state_, std::move(reports));
+    situation_.safe_due_since_s =
+        is_safe_due ? std::optional{situation_.safe_due_since_s.value_or(situation_.now_s)} : std::nullopt;
+    return chosen;
+}
+
+void Actuator::plan_for(Pending& command, Fate::Kind kind) {
+    const bool is_doubted = kind == Fate::Kind::doubted;
+    if (std::exchange(command.is_doubted, is_doubted) != is_doubted || !situation_.is_caught_up) {
+        command.since_s = situation_.now_s;
+    }
+    bool is_imminent = kind == Fate::Kind::move;
+    if (const std::optional<double> late_s = command.late_s(); kind == Fate::Kind::early && late_s) {
+        next_start_s_ = std::min(next_start_s_, -*late_s);
+        is_imminent = -*late_s < saves_ahead * save_s_;
+    }
+    // A slow card must not make it late. A restart that still finds it early knows that it has not happened.
+    if (state_.topic.once && !command.is_safe && is_imminent) {
         state_.begun = command.cursor;
-        if (!around_.save(state_)) {
-            return "cannot save its state";  // a restart could repeat it
+    }
+    const bool is_held = kind == Fate::Kind::held;
+    is_undecided_ |= is_held || is_doubted;
+    is_move_near_ |= kind == Fate::Kind::move ||
+                     (is_held && situation_.now_s - command.since_s < patience_s * situation_.slowdown);
+}
+
+bool Actuator::try_move(const Pending& command) {
+    const NodeId unit = state_.unit;
+    const std::string position = std::exchange(state_.position, unknown_position);
+    if (!save() && state_.topic.once && !command.is_safe) {
+        const std::string failure = "cannot save its state";  // a restart could repeat it
+        record(command, failure);
+        owe(state_, {{command.cursor, false, failure}});
+        std::erase_if(state_.commands, [&](const Pending& one) { return one.cursor == command.cursor; });
+        std::ignore = settle();
+        return false;
+    }
+    if (situation_.is_caught_up) {
+        ask_node([&] { reporter_.tell_position(state_, other_topics()); });
+    }
+    // Any request or write may have taken long. A safe action yields to no later command, or a stream of them
+    // would starve it.
+    if (!command.is_safe) {
+        look();
+        if (const std::optional<Pending> again = settle(); !again || again->cursor != command.cursor) {
+            state_.position = state_.unit == unit ? position : unknown_position;
+            return false;
         }
     }
-    tell_position(unknown_position);
-    if (!still_holds(command)) {
-        return std::nullopt;
-    }
-    around_.note(fmt::format("entry {}: {}", command.index, command.payload));
-    return move(command);
+    move(command);
+    return true;
 }
 
-std::string Actuator::move(const Pending& command) {
-    std::string failure = around_.run(command);
-    state_.position = failure.empty() ? command.request.action : unknown_position;
-    state_.last_move = {};
-    if ((failure.empty() || command.is_safe) && !state_.topic.once) {
-        state_.last_move = {around_.boot,
-                            command.request.action,
-                            {command.payload.begin(), command.payload.end()},
-                            command.index,
-                            command.has_expiry ? command.cursor : ""};
-    }
-    return failure;
-}
-
-bool Actuator::has_lost_position() const {
-    return !state_.last_move.boot.empty() && state_.last_move.boot != around_.boot;
-}
-
-bool Actuator::was_last_move_safe() const {
-    return !state_.topic.safe.empty() && state_.last_move.action == state_.topic.safe;
-}
-
-bool Actuator::may_repeat_move(const InboxReading& reading) const {
-    const LastMove& last = state_.last_move;
-    return was_last_move_safe() ||
-           (last.index > reading.off_roster &&
-            (last.expiring.empty() || is_surely_unexpired(around_.node, last.expiring)));
-}
-
-void Actuator::regain_position(bool is_last_word) {
-    const bool is_safe = was_last_move_safe();
-    const bool has_waited = lacking_safe_position_.has_lasted(is_safe && !view_.is_refilling, around_.now_s(),
-                                                              safe_held_s * view_.slowdown);
-    if (!has_lost_position() || !(is_last_word || has_waited)) {
+void Actuator::move(const Pending& command) {
+    around_.note(command.moved_in ? "after a boot: " + command.request.action
+                                  : fmt::format("entry {}: {}", command.index, command.payload));
+    const NodeId unit = state_.unit;
+    const auto is_it = [&](const Pending& one) { return one.cursor == command.cursor; };
+    situation_.safe_due_since_s.reset();
+    const std::string failure = around_.run(command, [&] { return must_stop(command); });
+    if (state_.unit != unit) {
         return;
     }
-    const LastMove last = state_.last_move;
-    around_.note("after a boot: " + last.action);
-    if (const std::string failure = move({.index = last.index,
-                                          .cursor = last.expiring,
-                                          .payload = {last.payload.begin(), last.payload.end()},
-                                          .request = {.action = last.action},
-                                          .is_safe = is_safe,
-                                          .has_expiry = !last.expiring.empty()});
-        !failure.empty()) {
-        around_.note(failure);
+    state_.position = failure.empty() && !state_.topic.once ? state_.topic.as_declared(command.request.action)
+                                                            : unknown_position;
+    if (const auto kept = std::ranges::find_if(state_.commands, is_it); kept != state_.commands.end()) {
+        kept->moved_in = around_.boot;
+        kept->may_be_outdated = false;
     }
-    around_.save(state_);
+    std::ignore = settle();
+    state_.begun.clear();
+    if (!failure.empty() && !command.is_safe) {
+        std::erase_if(state_.commands, is_it);  // no boot tries it again
+    }
+    record(command, failure);
+    if (!command.moved_in && !command.seen.reported) {
+        owe(state_, {{command.cursor, failure.empty(), failure, command.partners}});
+    }
 }
 
-// A unit that this one replaces may have carried out those from before its installation.
-void Actuator::pass_over(std::span<const Pending> commands, const Pending* except) {
-    const std::span<const Pending> answered = commands.last(std::min(commands.size(), owed_max));
-    for (std::size_t left = answered.size(); const Pending& command : answered) {
-        const bool has_room = left-- <= reasons_max;
-        if (&command != except && !command.before_installation) {
-            const std::string reason = command.cursor == interrupted_ ? "interrupted" : excuse(command);
-            owe(command, false, has_room ? reason : "");
+// It reads on during a move, so that no command expires unseen behind it. A gate's move is never cut short,
+// since its program may be all that stops the motor.
+bool Actuator::must_stop(const Pending& running) {
+    failure_ = nullptr;
+    look();
+    const auto later = std::ranges::upper_bound(state_.commands, running.index, {}, &Pending::index);
+    const std::vector<Fate> fates = decide({later, state_.commands.end()}, situation_);
+    for (auto command = later; const Fate& fate : fates) {
+        if (command++->is_safe && (fate.kind == Fate::Kind::move || fate.kind == Fate::Kind::held)) {
+            situation_.safe_due_since_s = situation_.safe_due_since_s.value_or(situation_.now_s);
+            if (fate.kind == Fate::Kind::move && state_.topic.once && !running.is_safe) {
+                return true;
+            }
         }
     }
+    save();
+    return false;
 }
 
-void Actuator::owe(const Pending& command, bool is_done, std::string reason) {
-    if (!reason.empty()) {
-        around_.note(fmt::format("entry {}: {}", command.index, reason));
+void Actuator::record(const Pending& command, const std::string& failure) {
+    if (!failure.empty()) {
+        around_.note(fmt::format("entry {}: {}", command.index, failure));
     }
-    push_bounded(state_.owed, {command.cursor, is_done, std::move(reason)}, owed_max);
-}
-
-// If the card is full it goes on from memory, and a restart repeats the last move at worst.
-void Actuator::advance_to(const std::string& cursor, bool has_moved) {
-    if (!has_moved && !was_last_move_safe()) {
-        state_.last_move = {};  // it is no longer what was last asked for
-    }
-    cursor_ = cursor;
-    push_bounded(state_.cursors, cursor, cursors_max);
-    state_.has_gone_back = false;
-    holding_safe_ = doubting_ = {};
-    around_.save(state_);
-}
-
-// A unit has one state, so its topics share it, in the order of their names.
-std::string Actuator::state_query(const std::string& position) const {
-    std::map<std::string, std::string> positions{{state_.topic.name, position}};
-    for (const TopicState& other : around_.other_topics()) {
-        if (!other.topic.once) {
-            positions.emplace(other.topic.name, other.position);
-        }
-    }
-    std::string named;
-    for (const auto& [topic, where] : positions) {
-        named += fmt::format("{}{} {}", named.empty() ? "" : ", ", topic, where);
-    }
-    if (short_text_fault(named)) {
-        named = unknown_position;
-    }
-    return "state=" + url_encoded(positions.size() == 1 ? position : named);
-}
-
-void Actuator::tell_position(const std::string& position) const {
-    if (state_.topic.once) {
-        return;
-    }
-    if (const ApiReply reply = around_.node("POST", "/v1/state?" + state_query(position)); !reply.ok()) {
-        fail_with(reply);
+    if (!command.moved_in) {
+        state_.outcomes.emplace_back(command.cursor, failure.empty());
+        keep_last(state_.outcomes, outcomes_max);
     }
 }
 
-// The newest goes first. A node that refuses one must not hold up the next command.
-void Actuator::pay_reports() {
-    tell_position(state_.position);  // each time, since a node forgets it. Only a change goes on the air
-    const std::size_t before = state_.owed.size();
-    for (const double deadline_s = around_.now_s() + reporting_s;
-         !state_.owed.empty() && around_.now_s() < deadline_s; state_.owed.pop_back()) {
-        const Report& report = state_.owed.back();
-        std::vector<std::string> query;
-        if (!report.reason.empty()) {
-            query.push_back("reason=" + url_encoded(report.reason));
-        }
-        if (!state_.topic.once) {
-            query.push_back(state_query(state_.position));
-        }
-        if (!is_final(around_.node("POST",
-                                   fmt::format("/v1/log/{}/{}?{}", url_encoded(report.cursor),
-                                               report.is_done ? "done" : "failed", fmt::join(query, "&"))))) {
-            break;
-        }
-    }
-    if (state_.owed.size() != before) {
-        around_.save(state_);
-    }
+// If the card is full it goes on from memory, and tries again at each step.
+bool Actuator::save() {
+    const double began_s = around_.now_s();
+    const bool is_saved = around_.save(to_text(state_));
+    save_s_ = std::clamp(around_.now_s() - began_s, save_s_, idle_s);
+    return is_saved;
+}
+
+bool Actuator::is_safe(const Pending& command) const {
+    return !state_.topic.safe.empty() && command.request.action == state_.topic.safe;
+}
+
+// The file of one that no longer runs may be this topic's, under a former name.
+std::vector<OtherTopic> Actuator::other_topics() const {
+    std::vector<OtherTopic> others = around_.other_topics();
+    std::erase_if(others, [&](const OtherTopic& other) {
+        return !other.is_running && other.state.topic.actions == state_.topic.actions &&
+               (other.state.program == state_.program || other.state.program.empty());
+    });
+    return others;
 }
 
 }  // namespace emberline::act

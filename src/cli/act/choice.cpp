@@ -5,100 +5,242 @@
 namespace emberline::act {
 namespace {
 
-constexpr double given_doubt_s = 5;  // by which a stamp, less a wait, may miss the time of submission
-
 constexpr const char* too_old = "too old";
 
-bool was_given_before(const Pending& command, const Pending& other, int slowdown) {
-    if (other.age_max_s && command.age_min_s > *other.age_max_s) {
-        return true;
-    }
-    // Unlike an age, this outlasts a power cut.
-    return command.waited_s && other.waited_s &&
-           command.stamped_s - *command.waited_s + given_doubt_s * slowdown <
-               other.stamped_s - *other.waited_s;
+// What a command is worth by itself.
+struct Ruling {
+    enum class Kind : std::uint8_t {
+        good,
+        doubtful,  // the node may yet find out. If it does not, `reason` stands
+        unusable,  // it may not be meant for this unit, or not as it reads
+        refused,
+    };
+    Kind kind = Kind::good;
+    std::string reason;
+};
+
+// What the later commands do to an earlier one.
+struct Later {
+    bool has_moved = false;
+    bool is_safe_sure = false;  // a safe one will not expire
+    bool is_wanted = false;
+    bool is_doubted = false;
+    bool bars_unsafe = false;
+    bool has_move = false;
+    std::optional<double> calling_off_s;  // the earliest stamp of one that calls a waiting unsafe one off
+    bool has_untold_safe_start = false;
+    // Of the refused unsafe ones.
+    bool has_prompt_refusal = false;
+    std::optional<double> refused_age_s;
+};
+
+bool has_lasted(std::optional<double> since_s, double length_s, const Situation& now) {
+    return since_s && now.now_s - *since_s >= length_s * now.slowdown;
 }
 
-// It waited at its console for too long, and meanwhile another console had the last word.
-bool is_outdated(const Pending& command, std::span<const Pending> earlier, const Limits& limits) {
-    return rule_on(command, limits).kind == Ruling::Kind::refuse &&
-           std::ranges::any_of(earlier, [&](const Pending& other) {
-               return other.is_safe && other.applies && was_given_before(command, other, limits.slowdown);
-           });
+bool has_moved(const Pending& command) {
+    return command.moved_in || command.seen.reported == Outcome::done;
 }
 
-Ruling rule_on_start(const Pending& command, const Limits& limits) {
-    if (command.late_s && *command.late_s < 0) {
-        return {Ruling::Kind::early};
-    }
-    if (command.is_safe) {
-        return {};
-    }
-    if (!command.late_s) {
-        return {Ruling::Kind::doubt, "time unknown"};
-    }
-    return *command.late_s > limits.late_s ? Ruling{Ruling::Kind::refuse, "too late"} : Ruling{};
+bool is_due(const Pending& command) {
+    return !command.request.start_s || has_moved(command) ||
+           command.seen.since_stamp_s.value_or(command.seen.since_stamp_min_s) >= *command.request.start_s;
 }
 
-Ruling rule_on_age(const Pending& command, const Limits& limits) {
-    if (command.is_safe || command.restores) {
-        return {};
+Ruling rule_on_expiry(Expiry expiry) {
+    if (expiry == Expiry::expired) {
+        return {Ruling::Kind::refused, too_old};
     }
-    if (command.age_max_s.value_or(command.age_min_s) > limits.within_s) {
-        return {Ruling::Kind::refuse, too_old};
-    }
-    return command.age_max_s ? Ruling{} : Ruling{Ruling::Kind::doubt, "age unknown"};
+    return expiry == Expiry::live ? Ruling{} : Ruling{Ruling::Kind::doubtful, "may have expired"};
 }
 
-}  // namespace
-
-std::optional<std::size_t> choose(std::span<const Pending> commands, const Limits& limits) {
-    bool is_barred = false;  // a later command may have meant the safe action
-    for (std::size_t place = commands.size(); place-- > 0;) {
-        const Pending& command = commands[place];
-        const bool is_understood = command.request.fault != not_understood;
-        const bool holds = command.applies && command.request.fault.empty();
-        if (command.is_safe && holds && command.expiry != Expiry::expired) {
-            return place;
-        }
-        if (command.is_safe || !is_understood) {
-            is_barred = true;
-        } else if (command.is_proven && !is_outdated(command, commands.first(place), limits)) {
-            return holds && !is_barred ? std::optional{place} : std::nullopt;
-        }
+Ruling rule_on_time(const Pending& command, const Situation& now) {
+    const Sighting& seen = command.seen;
+    const bool is_timed = command.request.start_s.has_value();
+    const bool is_late =
+        is_timed ? command.late_s() > now.late_max_s : seen.age_max_s.value_or(seen.age_min_s) > now.within_s;
+    const bool is_known = is_timed ? command.late_s().has_value() : seen.age_max_s.has_value();
+    const bool restores = !now.once && !command.may_be_outdated && is_due(command) &&
+                          (has_moved(command) || (command.was_found && (is_late || !is_known)));
+    // An expiry is for the arrival of a timed command, since a sequence may last longer.
+    Ruling ruling = rule_on_expiry(is_timed && command.is_timely && !restores ? Expiry::live : seen.expiry);
+    if (restores || ruling.kind == Ruling::Kind::refused) {
+        return ruling;
     }
-    return std::nullopt;
-}
-
-Ruling rule_on(const Pending& chosen, const Limits& limits) {
-    const bool has_waited_too_long = !chosen.waited_s || *chosen.waited_s >= limits.within_s;
-    if (chosen.expiry == Expiry::expired || (!chosen.is_safe && has_waited_too_long)) {
-        return {Ruling::Kind::refuse, too_old};
+    if (is_late || has_moved(command)) {
+        return {Ruling::Kind::refused, is_timed ? "too late" : too_old};
     }
-    if (!chosen.is_safe && chosen.precedes_absence) {
-        return {Ruling::Kind::refuse, "off the roster since"};
-    }
-    Ruling ruling = chosen.request.start_s ? rule_on_start(chosen, limits) : rule_on_age(chosen, limits);
-    if (!chosen.is_safe && chosen.expiry == Expiry::unknown && ruling.kind != Ruling::Kind::refuse) {
-        return {Ruling::Kind::doubt, "may have expired"};
+    if (!is_known && ruling.kind == Ruling::Kind::good) {
+        return {Ruling::Kind::doubtful, is_timed ? "time unknown" : "age unknown"};
     }
     return ruling;
 }
 
-std::string excuse(const Pending& command) {
-    if (!command.is_proven) {
-        return "not authenticated";
+Ruling rule_on_unsafe(const Pending& command, const Situation& now) {
+    // While this process runs, a failure that it does not know of is another topic's.
+    if (command.seen.reported == Outcome::failed && !command.moved_in &&
+        (command.partners.empty() || command.was_found)) {
+        return {Ruling::Kind::refused, "failed before"};
+    }
+    if (!command.moved_in && command.seen.waited_s.value_or(now.within_s) >= now.within_s) {
+        return {Ruling::Kind::refused, too_old};
+    }
+    if (command.index <= now.off_roster) {
+        return {Ruling::Kind::refused, "off the roster since"};
+    }
+    const Ruling ruling = rule_on_time(command, now);
+    return ruling.kind == Ruling::Kind::good && command.may_have_happened
+               ? Ruling{Ruling::Kind::refused, "interrupted"}
+               : ruling;
+}
+
+Ruling rule_on(const Pending& command, const Later& later, const Situation& now) {
+    if (command.moved_in && (command.is_safe || command.moved_in == now.boot)) {
+        return {};
+    }
+    if (!command.seen.is_proven) {
+        return {Ruling::Kind::unusable, "not authenticated"};
     }
     if (!command.request.fault.empty()) {
-        return command.request.fault;
+        return {Ruling::Kind::unusable, command.request.fault};
     }
-    if (!command.applies) {
-        return "cannot tell if it applies";
+    if (!command.seen.applies) {
+        return {Ruling::Kind::unusable, "cannot tell if it applies"};
     }
-    if (command.expiry == Expiry::expired) {
-        return too_old;
+    if (command.is_safe) {
+        const bool came_late =
+            command.seen.expiry == Expiry::expired && !command.is_timely && !has_moved(command);
+        return came_late ? Ruling{Ruling::Kind::unusable, too_old} : Ruling{};
     }
-    return command.request.start_s ? "called off" : "superseded";
+    Ruling ruling = rule_on_unsafe(command, now);
+    if (ruling.kind == Ruling::Kind::good && later.has_untold_safe_start && is_due(command)) {
+        ruling = {Ruling::Kind::doubtful, "time unknown"};  // the safe one may be due
+    }
+    if (!now.is_caught_up && ruling.kind == Ruling::Kind::refused) {
+        ruling.kind = Ruling::Kind::doubtful;  // a refusal is for good, and this node knows too little
+    } else if (now.is_caught_up && ruling.kind == Ruling::Kind::doubtful && command.is_doubted &&
+               has_lasted(command.since_s, patience_s, now)) {
+        ruling.kind = Ruling::Kind::unusable;
+    }
+    return ruling;
+}
+
+// Whether no command that supersedes it is likely to be on its way.
+bool is_last_word(const Pending& command, const Situation& now) {
+    // A node that was frozen or cut off may never have known that it lacked this one, nor know of the next.
+    // It also learns the time before it learns what it has missed.
+    const bool has_waited =
+        command.is_safe || (!command.is_doubted && has_lasted(command.since_s, settle_s, now));
+    const bool is_recent = has_moved(command) ? now.live > command.index : now.live >= command.index;
+    return now.is_caught_up && (is_recent || (has_lasted(now.complete_since_s, settle_s, now) && has_waited));
+}
+
+bool may_move_safely(const Pending& command, const Later& later, const Situation& now) {
+    if (!later.is_wanted && !later.is_doubted && (command.was_early || is_last_word(command, now))) {
+        return true;
+    }
+    // A node that is working through a long history would replay each old safe move in it.
+    const bool is_history = now.is_refilling && !has_lasted(now.delivered_since_s, patience_s, now) &&
+                            command.seen.age_min_s > now.within_s;
+    return has_lasted(now.safe_due_since_s, patience_s, now) &&
+           (command.moved_in || !(later.is_wanted || is_history));
+}
+
+bool may_move_unsafely(const Pending& command, const Situation& now) {
+    if (has_moved(command) || !command.late_s() || command.late_s() > now.late_max_s) {
+        return is_last_word(command, now);
+    }
+    // What the node lacks may call it off. A siren keeps its turn though the mesh is gone.
+    return now.is_caught_up && command.known_at_start && now.delivered >= *command.known_at_start &&
+           !now.is_refilling && (now.once || now.is_in_touch);
+}
+
+bool was_called_off(const Pending& command, const Later& later) {
+    return !command.is_safe && command.request.start_s && !has_moved(command) && later.calling_off_s &&
+           (!is_due(command) || *later.calling_off_s < command.seen.stamped_s + *command.request.start_s);
+}
+
+bool is_superseded(const Pending& command, const Later& later) {
+    if (later.has_moved || (later.is_safe_sure && !has_moved(command))) {
+        return true;
+    }
+    if (command.is_safe) {
+        // One that waited at its console may have been given before this, and meanwhile another console had
+        // the last word. A refusal never undoes a safe move that was made.
+        return !has_moved(command) &&
+               (later.has_prompt_refusal ||
+                (later.refused_age_s && command.seen.age_min_s > *later.refused_age_s));
+    }
+    return later.bars_unsafe || was_called_off(command, later);
+}
+
+Fate fate_of(const Pending& command, const Ruling& ruling, const Later& later, const Situation& now) {
+    const auto end = [&](std::string reason) {
+        return has_moved(command) ? Fate{Fate::Kind::over} : Fate{Fate::Kind::failed, std::move(reason)};
+    };
+    if (ruling.kind == Ruling::Kind::unusable || (now.once && has_moved(command))) {
+        return end(ruling.reason);
+    }
+    if (is_superseded(command, later)) {
+        return end(command.request.start_s ? "called off" : "superseded");
+    }
+    if (command.moved_in == now.boot) {
+        return {Fate::Kind::in_force};
+    }
+    if (ruling.kind != Ruling::Kind::good) {
+        return ruling.kind == Ruling::Kind::refused ? end(ruling.reason) : Fate{Fate::Kind::doubted};
+    }
+    if (!is_due(command)) {
+        return {Fate::Kind::early};
+    }
+    const bool may_move =
+        command.is_safe ? may_move_safely(command, later, now) : may_move_unsafely(command, now);
+    return {may_move && !later.has_move ? Fate::Kind::move : Fate::Kind::held};
+}
+
+void add(Later& later, const Pending& command, const Ruling& ruling, const Fate& fate, const Situation& now) {
+    if (now.once && command.request.claim != Request::Claim::own && command.request.fault == not_understood) {
+        return;  // a siren that stays silent is the worse failure
+    }
+    const bool is_unusable = ruling.kind == Ruling::Kind::unusable;
+    const bool has_come = is_due(command) && !was_called_off(command, later);
+    if (is_due(command) || !command.is_safe) {
+        later.calling_off_s = command.seen.stamped_s;
+    }
+    if (!has_come) {
+        later.bars_unsafe |= is_unusable && command.is_safe;  // nothing would end the unsafe position
+        later.has_untold_safe_start |= fate.kind == Fate::Kind::early && !command.late_s();
+        return;
+    }
+    later.bars_unsafe = true;
+    later.has_moved |= has_moved(command);
+    later.has_move |= fate.kind == Fate::Kind::move;
+    later.is_doubted |= fate.kind == Fate::Kind::doubted;
+    if (fate.kind == Fate::Kind::move || fate.kind == Fate::Kind::held) {
+        later.is_wanted = true;
+        later.is_safe_sure |= command.is_safe && command.is_timely;
+    } else if (fate.kind == Fate::Kind::failed && !command.is_safe && !is_unusable &&
+               ruling.kind != Ruling::Kind::doubtful) {
+        const Sighting& seen = command.seen;
+        later.has_prompt_refusal |= seen.waited_s && *seen.waited_s <= settle_s * now.slowdown;
+        if (seen.age_max_s) {
+            later.refused_age_s = std::min(later.refused_age_s.value_or(*seen.age_max_s), *seen.age_max_s);
+        }
+    }
+}
+
+}  // namespace
+
+std::vector<Fate> decide(std::span<const Pending> commands, const Situation& now) {
+    std::vector<Fate> fates(commands.size());
+    Later later;
+    for (std::size_t place = commands.size(); place-- > 0;) {
+        const Pending& command = commands[place];
+        const Ruling ruling = rule_on(command, later, now);
+        fates[place] = fate_of(command, ruling, later, now);
+        add(later, command, ruling, fates[place], now);
+    }
+    return fates;
 }
 
 }  // namespace emberline::act

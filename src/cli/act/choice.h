@@ -1,57 +1,53 @@
 // The rules of `emberline act`: which of a topic's commands to obey, and when. They have no I/O and no clock.
+// docs/operators/first-actuator.md states them.
 #pragma once
 
 #include <span>
 
-#include "cli/act/topic.h"
-#include "core/base/types.h"
-#include "core/time/freshness.h"
+#include "cli/act/pending.h"
 
 namespace emberline::act {
 
-// A command of the topic that has not been dealt with, as its node shows it now.
-struct Pending {
-    LogIndex index = 0;
-    std::string cursor;
-    std::string payload;
-    Request request;
-    bool is_safe = false;
-    bool is_proven = false;
-    bool applies = false;  // false if the node cannot tell
-    Expiry expiry = Expiry::unknown;
-    bool has_expiry = false;
-    double age_min_s = 0;
-    std::optional<double> age_max_s;
-    std::optional<double> waited_s;  // at its console
-    double stamped_s = 0;            // in mesh time
-    std::optional<double> late_s;    // past its start time
-    bool before_installation = false;
-    bool precedes_absence = false;  // the unit has been off the roster since, where no later command named it
-    bool restores = false;          // it was in the log when the unit started, so it is the position to take
-};
+// Both are multiplied by the radio's slow-down.
+inline constexpr double settle_s =
+    5;  // a node that hears the mesh learns within this that it has missed something
+inline constexpr double patience_s = 20;  // a node that is paused or cut off may never learn more
 
-// Of an unsafe action, and of a start time. A siren out of its turn sends people the wrong way.
-struct Limits {
-    double within_s = 0;
-    double late_s = 0;
+struct Situation {
+    bool once = false;
+    double within_s = 0;    // the greatest age of an unsafe action
+    double late_max_s = 0;  // and its greatest lateness. A siren out of its turn sends people the wrong way
     int slowdown = 1;
+
+    double now_s = 0;
+    std::string boot;
+    std::optional<double> safe_due_since_s;  // a safe move has been outstanding since then
+
+    bool is_caught_up = false;  // false also if the node does not answer
+    bool is_in_touch = false;
+    bool is_refilling = false;
+    LogIndex delivered = 0;
+    double delivered_since_s = 0;
+    std::optional<double> complete_since_s;  // it has known of nothing that it lacks
+    LogIndex live = 0;                       // the newest entry that shows the log to be recent
+    LogIndex off_roster = 0;                 // the newest at which commands for the unit's place passed it by
 };
 
-struct Ruling {
+struct Fate {
     enum class Kind : std::uint8_t {
-        obey,
-        early,  // its start time is still to come
-        doubt,  // the node may yet find out. If it does not, `reason` stands
-        refuse,
+        in_force,  // the unit has its position
+        early,     // its start time is still to come
+        doubted,   // the node may yet find out
+        held,      // a later command may be on its way
+        move,      // now
+        over,      // it was carried out, and no longer counts
+        failed,
     };
-    Kind kind = Kind::obey;
-    std::string reason;
+    Kind kind = Kind::held;
+    std::string reason;  // if it has failed
 };
 
-// The place of the only one that may be obeyed.
-[[nodiscard]] std::optional<std::size_t> choose(std::span<const Pending> commands, const Limits& limits);
-[[nodiscard]] Ruling rule_on(const Pending& chosen, const Limits& limits);
-// Why any other has failed.
-[[nodiscard]] std::string excuse(const Pending& command);
+// The fate of each command. They are in the log's order, and at most one is to move.
+[[nodiscard]] std::vector<Fate> decide(std::span<const Pending> commands, const Situation& now);
 
 }  // namespace emberline::act

@@ -7,7 +7,7 @@
 
 #include "cli/operate/node_target.h"
 #include "core/base/names.h"
-#include "daemon/api/documents.h"
+#include "daemon/api/log_line.h"
 #include "daemon/http/url.h"
 
 namespace emberline::act {
@@ -44,53 +44,62 @@ std::optional<double> wait_of(const Json& entry) {
     return field_of<double>(entry, entry.at("waited_s") == waited_unknown ? "long_wait_s" : "waited_s");
 }
 
-// A zone's command may be for its other members.
-std::optional<Request> request_in(const std::string& payload, bool is_to_zone, const NodeView& view,
-                                  const Topic& topic, std::span<const Topic> others) {
-    Request request = read_request(payload, topic, view.names);
-    if (request.claim == Request::Claim::own) {
-        return request;
-    }
-    const auto claims_it = [&](const Topic& other) {
-        return read_request(payload, other, view.names).claim == Request::Claim::own;
-    };
-    if (request.claim == Request::Claim::other || is_to_zone || std::ranges::any_of(others, claims_it)) {
-        return std::nullopt;
-    }
-    return Request{.fault = std::string{not_understood}};
+// An age counts the wait at the console, less its rounding.
+double since_stamp_min_of(const Json& entry) {
+    const double waited_s = entry.at("waited_s") == waited_unknown ? 0 : entry.at("waited_s").get<double>();
+    return std::max(entry.at("age_min_s").get<double>() - waited_s, 0.0);
 }
 
-std::optional<Pending> pending_of(const Json& entry, const NodeView& view, const Topic& topic,
-                                  std::span<const Topic> others) {
-    const Json& verdict = entry.at("verdict");
-    const Bytes bytes = from_base64(entry.at("payload_base64"));
-    const std::string payload{bytes.begin(), bytes.end()};
-    const auto request = request_in(payload, !entry.at("zone").is_null(), view, topic, others);
-    // The sender of any other is told by its console, if it has a sender.
-    if (!request || (verdict != "applies" && verdict != "unknown" && verdict != "unproven")) {
-        return std::nullopt;
-    }
+Sighting sighting_of(const Json& entry, const NodeView& view) {
     const Stamp stamp = entry.at("stamp");
-    Pending pending{
-        .index = entry.at("index"),
-        .cursor = entry.at("cursor"),
-        .payload = payload,
-        .request = *request,
-        .is_safe = !topic.safe.empty() && request->action == topic.safe,
+    Sighting seen{
         .is_proven = entry.at("authenticated"),
-        .applies = verdict == "applies" && entry.at("authenticated") == true,
+        .applies = entry.at("verdict") == "applies" && entry.at("authenticated") == true,
         .expiry =
             from_name<Expiry>(entry.at("expiry").get<std::string>(), expiry_names).value_or(Expiry::unknown),
-        .has_expiry = !entry.at("expires_after_s").is_null(),
         .age_min_s = entry.at("age_min_s"),
         .age_max_s = field_of<double>(entry, "age_max_s"),
         .waited_s = wait_of(entry),
-        .stamped_s = static_cast<double>(stamp - field_of<Stamp>(entry, "lead").value_or(0)) * view.stamp_s,
-        .before_installation = entry.at("before_installation")};
-    if (const auto since_s = field_of<double>(entry, "since_stamp_s"); since_s && request->start_s) {
-        pending.late_s = *since_s - *request->start_s;
+        .stamped_s = static_cast<double>(stamp) * view.stamp_s,
+        .since_stamp_s = field_of<double>(entry, "since_stamp_s"),
+        .since_stamp_min_s = since_stamp_min_of(entry),
+        .before_installation = entry.at("before_installation"),
+        .is_surely_before_installation = entry.at("vs_installation") == "before"};
+    if (entry.contains("reported")) {
+        seen.reported = entry.at("reported") == "done" ? Outcome::done : Outcome::failed;
     }
-    return pending;
+    return seen;
+}
+
+std::optional<Pending> pending_of(const Json& entry, const Inbox& inbox) {
+    // The sender of any other is told by its console, if it has a sender.
+    if (const Json& verdict = entry.at("verdict");
+        verdict != "applies" && verdict != "unknown" && verdict != "unproven") {
+        return std::nullopt;
+    }
+    const Bytes bytes = from_base64(entry.at("payload_base64"));
+    Pending command{.index = entry.at("index"),
+                    .cursor = entry.at("cursor"),
+                    .payload = {bytes.begin(), bytes.end()},
+                    .seen = sighting_of(entry, inbox.view)};
+    const std::vector<std::string> names{
+        std::to_string(fmt::underlying(inbox.view.id)),
+        entry.contains("own_name") ? field_of<std::string>(entry, "own_name").value_or("") : inbox.view.name};
+    for (const Topic& other : inbox.others) {
+        if (read_request(command.payload, other, names).claim == Request::Claim::own) {
+            command.partners.push_back(other.name);
+        }
+    }
+    command.request = read_request(command.payload, inbox.topic, names);
+    if (command.request.claim != Request::Claim::own) {
+        // A zone's command may be for its other members.
+        if (!command.partners.empty() ||
+            is_reached_by_zone(parse_log_line(entry.dump()).entry, inbox.view.id)) {
+            return std::nullopt;
+        }
+        command.request = {.fault = std::string{not_understood}};
+    }
+    return command;
 }
 
 }  // namespace
@@ -98,7 +107,7 @@ std::optional<Pending> pending_of(const Json& entry, const NodeView& view, const
 NodeView view_node(const NodeCall& node) {
     const Json status = Json(lines_of(node("GET", "/v1/status"))).at(0);
     NodeView view{.id = status.at("node"),
-                  .names = {status.at("node").dump(), field_of<std::string>(status, "name").value_or("")},
+                  .name = field_of<std::string>(status, "name").value_or(""),
                   .slowdown = status.at("radio").at("slowdown"),
                   .is_caught_up = status.at("caught_up"),
                   .delivered = status.at("delivered"),
@@ -106,24 +115,27 @@ NodeView view_node(const NodeCall& node) {
                   .is_refilling = status.at("entries_missing") > 0,
                   .stamp_s = status.at("stamp_s"),
                   .evidence_age_s = field_of<double>(status, "evidence_age_s")};
-    view.is_in_touch =
-        status.at("pause").is_null() && status.at("cut_off") == false &&
-        (status.at("radio").at("neighbours") > 0 || status.at("voters") == Json::array({view.id}));
+    const bool is_linked =
+        std::ranges::any_of(status.at("links"), [](const Json& link) { return !link.at("peer").is_null(); });
+    view.is_in_touch = status.at("pause").is_null() && status.at("cut_off") == false &&
+                       (status.at("radio").at("neighbours") > 0 || is_linked ||
+                        status.at("voters") == Json::array({view.id}));
     view.lacks_nothing =
         view.is_in_touch && !view.is_refilling && view.newest <= view.delivered && status.at("backlog") == 0;
     return view;
 }
 
-bool is_surely_unexpired(const NodeCall& node, const std::string& cursor) {
-    const ApiReply reply = node("GET", "/v1/log?limit=1&from=" + url_encoded(cursor));
-    return !is_given_up(reply) && Json(lines_of(reply)).at(0).at("expiry") == "live";
+std::optional<Pending> Inbox::read_again(const std::string& cursor) const {
+    const ApiReply reply = node("GET", "/v1/log?stale=true&limit=1&from=" + url_encoded(cursor));
+    return is_given_up(reply) ? std::nullopt : pending_of(Json(lines_of(reply)).at(0), *this);
 }
 
-std::optional<InboxReading> read_inbox(const NodeCall& node, const NodeView& view, const std::string& after,
-                                       const Topic& topic, std::span<const Topic> others) {
-    const std::string start = after.empty() ? "" : "&after=" + url_encoded(after);
+std::optional<InboxReading> Inbox::read_after(const std::string& cursor) const {
+    const std::string start = fmt::format("{}{}", view.is_caught_up ? "" : "&stale=true",
+                                          cursor.empty() ? "" : "&after=" + url_encoded(cursor));
     const ApiReply reply = node("GET", "/v1/inbox?follow=false" + start);
-    if (!after.empty() && is_given_up(reply)) {
+    // A node of 3.0.0, which may run until its upgrade is complete, finds `stale` invalid.
+    if (!cursor.empty() && is_given_up(reply) && (view.is_caught_up || !reply.is_refusal("invalid"))) {
         return std::nullopt;
     }
     std::vector<Json> entries = lines_of(reply);
@@ -133,6 +145,7 @@ std::optional<InboxReading> read_inbox(const NodeCall& node, const NodeView& vie
     const Json end = std::move(entries.back());
     entries.pop_back();
     InboxReading reading{.end = end.at("cursor"),
+                         .run = end.value("run", ""),
                          .live = field_of<LogIndex>(end, "newest_live").value_or(0),
                          .off_roster = field_of<LogIndex>(end, "newest_off_roster").value_or(0)};
     if (!end.at("newest_unjudged")
@@ -144,8 +157,7 @@ std::optional<InboxReading> read_inbox(const NodeCall& node, const NodeView& vie
         reading.end = entries.back().at("cursor");
     }
     for (const Json& entry : entries) {
-        if (std::optional<Pending> pending = pending_of(entry, view, topic, others)) {
-            pending->precedes_absence = pending->index <= reading.off_roster;
+        if (std::optional<Pending> pending = pending_of(entry, *this)) {
             reading.commands.push_back(std::move(*pending));
         }
     }

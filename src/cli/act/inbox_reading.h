@@ -10,7 +10,7 @@ using NodeCall = std::function<ApiReply(const std::string& method, const std::st
 
 struct NodeView {
     NodeId id{};
-    std::vector<std::string> names;
+    std::string name;
     int slowdown = 1;
     bool is_caught_up = false;
     LogIndex delivered = 0;
@@ -25,17 +25,26 @@ struct NodeView {
 struct InboxReading {
     std::vector<Pending> commands;  // of the topic, oldest first
     std::string end;                // the cursor of the log's last entry
-    LogIndex live = 0;              // the newest entry that shows the log to be recent
-    LogIndex off_roster = 0;        // the newest at which commands for the unit's place passed it by
+    std::string run;                // changes when the node restarts
+    LogIndex live = 0;              // as in Situation
+    LogIndex off_roster = 0;
 };
 
-// All throw CommandFailure if the node gives no answer for now.
+// This and Inbox throw CommandFailure if the node gives no answer for now.
 [[nodiscard]] NodeView view_node(const NodeCall& node);
-[[nodiscard]] bool is_surely_unexpired(const NodeCall& node, const std::string& cursor);
-// Nothing if the node has given up the history, or the mesh, of that cursor. An empty one is the log's start.
-// A command that names this unit alone, and none of its topics, counts as the topic's, and is not understood.
-[[nodiscard]] std::optional<InboxReading> read_inbox(const NodeCall& node, const NodeView& view,
-                                                     const std::string& after, const Topic& topic,
-                                                     std::span<const Topic> others);
+
+// One topic's commands. One that names this unit outright, and none of its topics, counts as the topic's, and
+// is not understood.
+struct Inbox {
+    const NodeCall& node;
+    const NodeView& view;
+    const Topic& topic;
+    std::vector<Topic> others;
+
+    // Both give nothing if the node has given up the history, or the mesh, of that cursor.
+    // An empty one is the log's start.
+    [[nodiscard]] std::optional<InboxReading> read_after(const std::string& cursor) const;
+    [[nodiscard]] std::optional<Pending> read_again(const std::string& cursor) const;
+};
 
 }  // namespace emberline::act

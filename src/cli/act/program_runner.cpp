@@ -14,6 +14,7 @@
 #include <csignal>
 #include <filesystem>
 #include <fstream>
+#include <set>
 #include <sstream>
 #include <thread>
 
@@ -25,6 +26,8 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr std::chrono::milliseconds reap_interval{20};
+constexpr std::chrono::milliseconds ask_interval{200};
+constexpr std::chrono::seconds stop_patience{2};
 constexpr std::chrono::seconds kill_patience{5};  // what runs as another user never ends
 constexpr int cannot_start = 127;                 // as in a shell
 constexpr int keepers_line = STDERR_FILENO + 1;
@@ -39,7 +42,8 @@ std::uint32_t mark_of(std::string_view name) {
 }
 
 // Kills the process groups of the keeper's children, of its session, and of whatever bears the mark.
-void kill_run(pid_t keeper, std::uint32_t mark) {
+void kill_run(pid_t keeper, std::uint32_t mark, int signal = SIGKILL) {
+    std::set<pid_t> groups;
     std::error_code ignored;
     for (const auto& folder : std::filesystem::directory_iterator{"/proc", ignored}) {
         const std::optional<pid_t> process = parse_number<pid_t>(folder.path().filename().string());
@@ -56,8 +60,11 @@ void kill_run(pid_t keeper, std::uint32_t mark) {
         if (fields >> state >> parent >> group >> session && group > 1 && group != keeper &&
             (parent == keeper || session == keeper ||
              (prlimit(*process, RLIMIT_LOCKS, nullptr, &locks) == 0 && locks.rlim_cur == mark))) {
-            killpg(group, SIGKILL);
+            groups.insert(group);
         }
+    }
+    for (const pid_t group : groups) {
+        killpg(group, signal);
     }
 }
 
@@ -116,12 +123,21 @@ std::string keep(std::vector<std::string> words, std::string_view payload,
     }
     int status = program < 0 ? W_EXITCODE(cannot_start, 0) : 0;
     bool is_running = true;
-    pollfd runner{.fd = keepers_line, .events = POLLIN};  // it hangs up, if only by SIGKILL
+    pollfd runner{.fd = keepers_line, .events = POLLIN};  // it says to stop, or hangs up, if only by SIGKILL
     for (const auto deadline = Clock::now() + limit; is_running && status == 0 && Clock::now() < deadline &&
                                                      poll(&runner, 1, reap_interval.count()) == 0;) {
         is_running = reap(program, status);
     }
     int killed = 0;
+    char word = 0;
+    const bool is_stopped = is_running && recv(keepers_line, &word, 1, MSG_DONTWAIT) == 1;
+    if (is_stopped) {
+        kill_run(getpid(), mark, SIGTERM);
+        for (const auto deadline = Clock::now() + stop_patience;
+             reap(program, killed) && Clock::now() < deadline;) {
+            std::this_thread::sleep_for(reap_interval);
+        }
+    }
     for (const auto deadline = Clock::now() + kill_patience;
          reap(program, killed) && Clock::now() < deadline;) {
         kill_run(getpid(), mark);
@@ -129,6 +145,9 @@ std::string keep(std::vector<std::string> words, std::string_view payload,
     }
     if (status != 0) {
         return failure_of(status);
+    }
+    if (is_stopped) {
+        return "stopped";
     }
     return is_running ? "stuck" : "";
 }
@@ -141,7 +160,8 @@ ProgramRunner::ProgramRunner(std::vector<std::string> words, std::chrono::durati
     kill_run(no_keeper, mark_);  // one whose keeper was killed too
 }
 
-std::string ProgramRunner::run(const std::string& action, std::string_view payload) const {
+std::string ProgramRunner::run(const std::string& action, std::string_view payload,
+                               const std::function<bool()>& must_stop) const {
     std::vector<std::string> words = words_;
     if (!action.empty()) {
         words.push_back(action);
@@ -160,6 +180,12 @@ std::string ProgramRunner::run(const std::string& action, std::string_view paylo
         _exit(write(keepers_line, answer.data(), answer.size()) < 0 ? 1 : 0);
     }
     close(line[1]);
+    for (pollfd ending{.fd = line[0], .events = POLLIN}; poll(&ending, 1, ask_interval.count()) <= 0;) {
+        if (must_stop()) {
+            send(line[0], "\n", 1, MSG_NOSIGNAL);
+            break;
+        }
+    }
     std::array<char, 256> answer{};
     const ssize_t length = TEMP_FAILURE_RETRY(read(line[0], answer.data(), answer.size()));
     close(line[0]);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -14,8 +15,11 @@ public:
     ProgramRunner(std::vector<std::string> words, std::chrono::duration<double> limit, std::string_view name);
 
     // The action is the last argument, unless it is empty, and the payload is the standard input. Gives the
-    // reason for a failure, or nothing. The process must have only one thread.
-    [[nodiscard]] std::string run(const std::string& action, std::string_view payload) const;
+    // reason for a failure, or nothing. The process must have only one thread. A run that must stop gets
+    // SIGTERM, and is killed soon after.
+    [[nodiscard]] std::string run(
+        const std::string& action, std::string_view payload,
+        const std::function<bool()>& must_stop = [] { return false; }) const;
 
 private:
     std::vector<std::string> words_;

@@ -172,8 +172,12 @@ Request request_for(std::string action, bool names_topic, const Topic& topic) {
 
 Request read_json(const nlohmann::json& object, const Topic& topic,
                   const std::vector<std::string>& unit_names) {
-    const nlohmann::json named = object.value("topic", nlohmann::json(""));
-    const nlohmann::json action = object.value("action", nlohmann::json(""));
+    // Many serializers write a field that is not set as null.
+    const auto field = [&](const char* key) {
+        return object.contains(key) && !object.at(key).is_null() ? object.at(key) : nlohmann::json("");
+    };
+    const nlohmann::json named = field("topic");
+    const nlohmann::json action = field("action");
     if (!named.is_string() || !action.is_string()) {
         return {};
     }
@@ -194,7 +198,15 @@ Topic Topic::declare(std::string_view name, std::string_view actions, std::strin
     Topic topic{.name = plain_name(checked_word(name)), .safe = safe.empty() ? "" : checked_word(safe)};
     if (!actions.empty()) {
         boost::split(topic.actions, actions, boost::is_any_of(","));
-        std::ranges::transform(topic.actions, topic.actions.begin(), checked_word);
+    }
+    for (std::string& action : topic.actions) {
+        const std::string spelling{trimmed(action)};
+        action = checked_word(spelling);
+        if (short_text_fault(spelling) ||
+            topic.spellings.emplace(action, spelling).first->second != spelling) {
+            throw InputError("the action " + in_quotes(spelling) +
+                             " is too long, or reads the same as another");
+        }
     }
     if (!topic.safe.empty() && std::ranges::count(topic.actions, topic.safe) == 0) {
         throw InputError("the safe action, " + in_quotes(safe) + ", must be one of --actions");

@@ -2,6 +2,7 @@
 // read from the payload, so it costs nothing on the air and works from any client.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -14,10 +15,14 @@ struct Topic {
     std::string safe;                  // the action to take in doubt; may be empty
     bool once = false;                 // its actions are events, and no positions
     std::optional<double> within_s;    // the greatest age of an unsafe action; nothing for the default
+    std::map<std::string, std::string> spellings;  // of the actions, as they were declared
 
     // Throws InputError. Any name may be spelled freely, and `actions` has commas between them.
     [[nodiscard]] static Topic declare(std::string_view name, std::string_view actions,
                                        std::string_view safe);
+    [[nodiscard]] std::string as_declared(const std::string& action) const {
+        return spellings.contains(action) ? spellings.at(action) : action;
+    }
 };
 
 // What a payload asks of one unit's topic.

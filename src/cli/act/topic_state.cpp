@@ -1,79 +1,96 @@
 #include "cli/act/topic_state.h"
 
-#include <fcntl.h>
-#include <fmt/format.h>
-
 #include <nlohmann/json.hpp>
-
-#include "bundle/private_files.h"
-#include "core/base/require.h"
-#include "table/text.h"
 
 namespace emberline::act {
 
+using Json = nlohmann::json;
+
 // NOLINTBEGIN(misc-use-internal-linkage): the library finds them by their arguments' namespace
+void to_json(Json& json, const Pending& command) {
+    const Request& request = command.request;
+    json = {{"index", command.index},
+            {"cursor", command.cursor},
+            {"payload", Bytes{command.payload.begin(), command.payload.end()}},
+            {"action", request.fault.empty() ? request.action : ""},  // a faulty one need not be text
+            {"start_s", request.start_s ? Json(*request.start_s) : Json{}},
+            {"fault", request.fault},
+            {"applies", command.seen.applies},
+            {"is_timely", command.is_timely},
+            {"has_expired", command.seen.expiry == Expiry::expired},
+            {"may_be_outdated", command.may_be_outdated},
+            {"may_have_happened", command.may_have_happened},
+            {"moved_in", command.moved_in ? Json(*command.moved_in) : Json{}}};
+}
+
+void from_json(const Json& json, Pending& command) {
+    const Bytes payload = json.at("payload");
+    command = {.index = json.at("index"),
+               .cursor = json.at("cursor"),
+               .payload = {payload.begin(), payload.end()},
+               .request = {.action = json.at("action"), .fault = json.at("fault")},
+               .is_timely = json.at("is_timely"),
+               .may_be_outdated = json.at("may_be_outdated"),
+               .may_have_happened = json.at("may_have_happened"),
+               .seen = {.applies = json.at("applies"),
+                        .expiry = json.at("has_expired") ? Expiry::expired : Expiry::unknown}};
+    if (!json.at("start_s").is_null()) {
+        command.request.start_s = json.at("start_s").get<double>();
+    }
+    if (!json.at("moved_in").is_null()) {
+        command.moved_in = json.at("moved_in").get<std::string>();
+    }
+}
+
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Topic, name, actions, safe, once)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Report, cursor, is_done, reason)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LastMove, boot, action, payload, index, expiring)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TopicState, topic, unit, boot, cursors, has_gone_back, owed, position,
-                                   last_move, timely, begun)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Report, cursor, is_done, reason, partners)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TopicState, topic, program, unit, boot, cursors, has_gone_back, was_lost,
+                                   commands, outcomes, owed, position, timely, begun)
 // NOLINTEND(misc-use-internal-linkage)
 
 namespace {
 
-std::optional<TopicState> read_state(const std::filesystem::path& file) {
-    try {
-        return parse_topic_state(read_small_file(file));
-    } catch (const InputError&) {
-        return std::nullopt;
+// That release kept its last move, and left its cursor before a command that waited for its start time.
+void upgrade_from_3_0_0(Json& state) {
+    std::vector<Pending> commands;
+    if (const Json& last = state.at("last_move"); !last.at("boot").get<std::string>().empty()) {
+        const Bytes payload = last.at("payload");
+        commands.push_back({.index = last.at("index"),
+                            .cursor = last.at("expiring"),
+                            .payload = {payload.begin(), payload.end()},
+                            .request = {.action = last.at("action")},
+                            .moved_in = last.at("boot").get<std::string>()});
+    }
+    state.update({{"program", ""},
+                  {"was_lost", state.at("has_gone_back") == true && state.at("cursors").empty()},
+                  {"commands", commands},
+                  {"outcomes", Json::array()}});
+    for (Json& report : state.at("owed")) {
+        report["partners"] = Json::array();
     }
 }
 
 }  // namespace
 
+std::optional<bool> TopicState::was_done(const std::string& cursor) const {
+    const auto found = std::ranges::find(outcomes, cursor, &std::pair<std::string, bool>::first);
+    return found == outcomes.end() ? std::nullopt : std::optional{found->second};
+}
+
 std::string to_text(const TopicState& state) {
-    return nlohmann::json(state).dump() + '\n';
+    return Json(state).dump() + '\n';
 }
 
 std::optional<TopicState> parse_topic_state(std::string_view text) {
     try {
-        return nlohmann::json::parse(text).get<TopicState>();
-    } catch (const nlohmann::json::exception&) {
+        Json state = Json::parse(text);
+        if (state.contains("last_move")) {
+            upgrade_from_3_0_0(state);
+        }
+        return state.get<TopicState>();
+    } catch (const Json::exception&) {
         return std::nullopt;
     }
-}
-
-StateFolder::StateFolder(const std::filesystem::path& folder, const std::string& topic)
-    : file_(folder / (topic + ".json")) {
-    create_private_folder(folder);
-    lock_.emplace(folder / (topic + ".lock"), O_RDWR | O_CREAT);
-    if (!lock_->try_lock()) {
-        throw InputError(
-            fmt::format("another `emberline act` has the topic {} in {}", in_quotes(topic), folder.string()));
-    }
-}
-
-TopicState StateFolder::load() const {
-    // Without its cursor, it cannot tell which commands it has refused or carried out.
-    return std::filesystem::exists(file_) ? read_state(file_).value_or(TopicState{.has_gone_back = true})
-                                          : TopicState{};
-}
-
-void StateFolder::save(const TopicState& state) const {
-    write_private_file(file_, to_text(state));
-}
-
-std::vector<TopicState> StateFolder::others() const {
-    std::vector<TopicState> others;
-    std::error_code unreadable;
-    for (const auto& file : std::filesystem::directory_iterator{file_.parent_path(), unreadable}) {
-        if (file.path().extension() == file_.extension() && file.path() != file_) {
-            if (std::optional<TopicState> other = read_state(file.path())) {
-                others.push_back(std::move(*other));
-            }
-        }
-    }
-    return others;
 }
 
 }  // namespace emberline::act

@@ -1,10 +1,6 @@
 #pragma once
 
-#include <filesystem>
-
-#include "cli/act/topic.h"
-#include "core/base/types.h"
-#include "store/files.h"
+#include "cli/act/pending.h"
 
 namespace emberline::act {
 
@@ -12,16 +8,7 @@ struct Report {
     std::string cursor;
     bool is_done = false;
     std::string reason;
-};
-
-// The move that gave the unit its position, or a safe one that failed to. An output may lose its position
-// with its power, so each boot repeats this.
-struct LastMove {
-    std::string boot;  // of the machine; empty if there is no such move
-    std::string action;
-    Bytes payload;
-    LogIndex index = 0;
-    std::string expiring;  // its cursor, if it has an expiry
+    std::vector<std::string> partners;  // the other topics that must be done too
 };
 
 inline constexpr const char* unknown_position = "unknown";
@@ -29,36 +16,40 @@ inline constexpr const char* unknown_position = "unknown";
 // All that survives a kill.
 struct TopicState {
     Topic topic;
+    std::string program;  // tells a topic that was renamed from one that has stopped. Empty in 3.0.0's files
     NodeId unit = no_node;  // whose commands these are: the machine may later be given another's bundle
     std::string boot;       // of the machine, when this was saved
-    // Every command through the last has been dealt with. The others are to go back to, if the node gives up
-    // the history of that one.
+    // Every command through the last has been read. The others are to go back to, if the node gives up the
+    // history of that one.
     std::vector<std::string> cursors;
-    bool has_gone_back = false;  // and has yet to deal with what it then found
-    std::vector<Report> owed;    // oldest first
+    bool has_gone_back = false;  // and has yet to read to the log's end
+    bool was_lost = false;       // the same, after a damaged file
+    // The one in force, and those that have yet to be dealt with, in the log's order. An output may lose its
+    // position with its power, so each boot repeats the one in force.
+    std::vector<Pending> commands;
+    std::vector<std::pair<std::string, bool>> outcomes;  // the latest cursors, and whether each was done
+    std::vector<Report> owed;                            // oldest first
     std::string position = unknown_position;
-    LastMove last_move;
-    std::string timely;  // the cursor of a command that came before its expiry, and waits for its start time
-    std::string begun;   // that of an event which may have happened
+    std::string timely;  // from 3.0.0: the cursor of a command that came before its expiry, and may be unread
+    std::string begun;   // the cursor of an event which may have happened
+
+    [[nodiscard]] std::optional<bool> was_done(const std::string& cursor) const;
+};
+
+// Another topic of the unit.
+struct OtherTopic {
+    TopicState state;
+    bool is_running = true;
+    bool is_saved = true;  // if not, `state` is out of date
 };
 
 [[nodiscard]] std::string to_text(const TopicState& state);
-// Nothing if it is damaged.
+// It also reads the files of 3.0.0. Nothing if it is damaged.
 [[nodiscard]] std::optional<TopicState> parse_topic_state(std::string_view text);
 
-// A file for each of a unit's topics, by which they also know of each other.
-class StateFolder {
-public:
-    // Throws InputError if another process has that topic.
-    StateFolder(const std::filesystem::path& folder, const std::string& topic);
-
-    [[nodiscard]] TopicState load() const;
-    void save(const TopicState& state) const;  // throws std::system_error
-    [[nodiscard]] std::vector<TopicState> others() const;
-
-private:
-    std::filesystem::path file_;
-    std::optional<File> lock_;
-};
+template <typename T>
+void keep_last(std::vector<T>& list, std::size_t count) {
+    list.erase(list.begin(), list.end() - static_cast<std::ptrdiff_t>(std::min(count, list.size())));
+}
 
 }  // namespace emberline::act

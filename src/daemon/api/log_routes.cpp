@@ -49,6 +49,10 @@ std::pair<EntryName, std::optional<LogIndex>> read_start(const QueryOptions& opt
     return {read_entry_name("from", std::to_string(first.value_or(1) - 1), options, "after_hash"), first};
 }
 
+const char* word_for(Outcome outcome) {
+    return outcome == Outcome::done ? "done" : "failed";
+}
+
 Document index_or_null(std::optional<LogIndex> index) {
     return index ? Document(*index) : Document{};
 }
@@ -98,7 +102,7 @@ void LogRoutes::read(const HttpRequest& request, const ExchangePointer& exchange
 
 void LogRoutes::read_inbox(const HttpRequest& request, const ExchangePointer& exchange) {
     begin({.exchange = exchange, .is_inbox = true, .filter = {.unit = host_.config().id}},
-          QueryOptions{request, {"after", "follow"}});
+          QueryOptions{request, {"after", "follow", "stale"}});
 }
 
 void LogRoutes::begin(Reader wanted, const QueryOptions& options) {
@@ -223,10 +227,10 @@ void LogRoutes::answer_once_saved(const Reporter& reporter) const {
     } else if (reporter.taken->standing == reporter.outcome) {
         reporter.exchange->reply({.body = to_line({{"index", reporter.index}, {"reported", true}})});
     } else {
-        reporter.exchange->reply(error_response(
-            HttpStatus::conflict, "already_reported",
-            fmt::format("entry {} was reported {} already, and the first report stands", reporter.index,
-                        reporter.taken->standing == Outcome::done ? "done" : "failed")));
+        reporter.exchange->reply(
+            error_response(HttpStatus::conflict, "already_reported",
+                           fmt::format("entry {} was reported {} already, and the first report stands",
+                                       reporter.index, word_for(reporter.taken->standing))));
     }
 }
 
@@ -363,6 +367,12 @@ std::string LogRoutes::lines_of(Reader& reader, const std::vector<Entry>& entrie
         }
         // It has aged while its proof was checked.
         Document document = entry_document(host_.config().mesh, entry, host_.freshness(now, entry));
+        if (const NodeId self = host_.config().id; std::ranges::count(entry.targets, self) > 0) {
+            document["own_name"] = text_or_null(host_.node().roster().name_at(self, entry.index));
+        }
+        if (const std::optional<Outcome> outcome = host_.node().reported_outcome(entry.index)) {
+            document["reported"] = word_for(*outcome);
+        }
         if (reader.with_record) {
             add_record(document, logbook_.record_of(entry));
         }
@@ -385,6 +395,7 @@ void LogRoutes::finish(const ReaderPointer& reader, Instant now) {
     }
     const Document end{{"end", true},
                        {"cursor", cursor_text(*cursor)},
+                       {"run", run_},
                        {"newest_live", index_or_null(newest_live(now, reader->last))},
                        {"newest_off_roster", index_or_null(newest_off_roster(host_.node().roster(),
                                                                              host_.config(), reader->last))},

@@ -79,6 +79,9 @@ private:
     NodeHost& host_;
     const Logbook& logbook_;
     StateSetter set_state_;
+    // A reader that got no answer for a while can tell by this whether the node restarted, or only stood
+    // still.
+    std::string run_ = std::to_string(WallClock::now().time_since_epoch().count());
     HeldRequests<Reader> readers_{log_readers_max};
     HeldRequests<Reporter> reporters_{reporters_max};
 };

@@ -51,9 +51,8 @@ TEST(Gate, ObeysOnlyTheNewestCommandAndAnswersAll) {
 TEST(Gate, IgnoresWhatIsOverriddenOrForged) {
     EXPECT_EQ(reports_on({{"open"},
                           {"close", {{"verdict", "overridden"}}},
-                          {"close", {{"verdict", "forged"}, {"authenticated", false}}},
-                          {"open", unproven}}),
-              (Words{"1 done", "4 not authenticated"}));
+                          {"close", {{"verdict", "forged"}, {"authenticated", false}}}}),
+              Words{"1 done"});
 }
 
 TEST(Gate, NeverObeysLaterWhatItHasPassedOver) {
@@ -75,11 +74,14 @@ TEST(Gate, DoesNotReadTheLogAgain) {
     EXPECT_EQ(gate.entries_read, 1000U);
 }
 
-TEST(Gate, ALaterCommandThatMayMeanCloseBarsAnOpenButNoClose) {
+TEST(Gate, ALaterCommandThatIsDoubtfulBarsAnOpenButNoClose) {
     for (const auto& [later, reason] : {std::pair{Sent{"evacuate north"}, "2 not understood"},
                                         {Sent{"gate shut"}, "2 not understood"},
                                         {Sent{"close", unjudged}, "2 cannot tell if it applies"},
                                         {Sent{"close", unproven}, "2 not authenticated"},
+                                        {Sent{"open", unjudged}, "2 cannot tell if it applies"},
+                                        {Sent{"open", unproven}, "2 not authenticated"},
+                                        {Sent{"open 5=9"}, "2 no time for this unit"},
                                         {Sent{"close", expired}, "2 too old"}}) {
         EXPECT_EQ(reports_on({{"close"}, later}), (Words{"1 done", reason}));
         EXPECT_EQ(reports_on({{"open"}, later}), (Words{reason, "1 superseded"}));
@@ -89,18 +91,15 @@ TEST(Gate, ALaterCommandThatMayMeanCloseBarsAnOpenButNoClose) {
 TEST(Gate, AnOpenThatIsNotObeyedStillSupersedes) {
     for (const char* const first : {"open", "close"}) {
         EXPECT_EQ(reports_on({{first}, {"open", expired}}), (Words{"2 too old", "1 superseded"}));
-        EXPECT_EQ(reports_on({{first}, {"open", unjudged}}),
-                  (Words{"2 cannot tell if it applies", "1 superseded"}));
     }
 }
 
 TEST(Gate, AStaleOpenDoesNotSupersedeACloseThatWasGivenAfterIt) {
-    EXPECT_EQ(reports_on({{"close", aged(25)}, {"open", aged(91, 66)}}), (Words{"1 done", "2 superseded"}));
+    EXPECT_EQ(reports_on({{"close", aged(25)}, {"open", aged(91, 66)}}), (Words{"1 done", "2 too old"}));
     EXPECT_EQ(reports_on({{"close", aged(91)}, {"open", aged(92, 1)}}), (Words{"2 too old", "1 superseded"}));
     EXPECT_EQ(reports_on({{"close", aged(25)}, {"open", aged(50, 25)}}), (Words{"2 done", "1 superseded"}));
     const Json unknown_wait = both(no_age, {{"waited_s", 255}});
-    EXPECT_EQ(reports_on({{"close", aged(25)}, {"open", unknown_wait}}),
-              (Words{"2 too old", "1 superseded"}));
+    EXPECT_EQ(reports_on({{"close", aged(25)}, {"open", unknown_wait}}), (Words{"1 done", "2 too old"}));
     EXPECT_THAT(reports_on({{"close", aged(25)}, {"open", both(unknown_wait, {{"long_wait_s", 300}})}}),
                 Contains("1 done"));
 }
@@ -112,42 +111,28 @@ TEST(Gate, NorIfItsConsoleMadeMeshTimeLeap) {
                 Contains("1 superseded"));
 }
 
+// Stamps do not show which was given first, since mesh time can step.
 TEST(Gate, NorAtAGateThatKnowsNoAges) {
-    const auto closes = [](const Json& close, const Json& open) {
-        return reports_on({{"close", both(no_age, close)}, {"open", both(no_age, open)}}) ==
-               Words{"1 done", "2 superseded"};
-    };
-    const Json plain = Json::object();
-    EXPECT_TRUE(closes(plain, {{"stamp", 12}, {"waited_s", 80}}));
-    EXPECT_FALSE(closes(plain, {{"stamp", 90}, {"waited_s", 80}}));
-    EXPECT_FALSE(closes(plain, {{"stamp", 1}}));
-    EXPECT_FALSE(closes({{"waited_s", 70}}, {{"stamp", 12}, {"waited_s", 80}}));
-    EXPECT_FALSE(closes({{"lead", 30}}, {{"stamp", 1}, {"waited_s", 20}}));
-    EXPECT_FALSE(closes({{"lead", 90}}, {{"stamp", 1}, {"waited_s", 80}}));
-    EXPECT_FALSE(closes({{"waited_s", 255}}, {{"stamp", 1}, {"waited_s", 255}, {"long_wait_s", 300}}));
+    for (const int stamp : {1, 12, 90, 1012}) {
+        for (const Json& close :
+             {Json::object(), Json{{"waited_s", 70}}, Json{{"waited_s", 255}}, Json{{"lead", 90}}}) {
+            const auto reports = [&](const Json& open) {
+                return reports_on(
+                    {{"close", both(no_age, close)}, {"open", both(no_age, both(open, {{"stamp", stamp}}))}});
+            };
+            EXPECT_EQ(reports({{"waited_s", 80}}), (Words{"1 done", "2 too old"}));
+            EXPECT_EQ(reports(expired), (Words{"2 too old", "1 superseded"}));
+            EXPECT_THAT(reports({{"waited_s", 20}}), IsEmpty());
+        }
+    }
 }
 
-// The open was given 80 s before its stamp, and so before the close. But mesh time stepped 1,000 s in
-// between.
-TEST(Gate, OpenBugNorAcrossAStepAtAGateThatKnowsNoAges) {
-    UnitRig gate;
-    gate.add("close", no_age);
-    gate.add("open", both(no_age, {{"stamp", 1012}, {"waited_s", 80}}));
-    gate.step();
-    EXPECT_THAT(gate.moves, testing::Not(Contains("open")));
-    EXPECT_EQ(gate.reports.size(), 2U);
-    EXPECT_EQ(gate.moves.empty(), std::ranges::count(gate.reports, "1 done") == 0);
-    expect_open_bug([&] { EXPECT_EQ(gate.moves, Words{"close"}); });
-}
-
-TEST(Gate, WhoseDoubtOfThatGrowsWithTheSlowDown) {
-    for (const auto& [stamp, moves] : {std::pair{12, Words{"close"}}, {17, Words{}}}) {
-        Topic topic = gate_topic();
-        topic.within_s = 60;
-        UnitRig gate{topic};
+TEST(Gate, TheWaitThatCastsThatDoubtGrowsWithTheSlowDown) {
+    for (const auto& [waited_s, moves] : {std::pair{21, Words{"close"}}, {20, Words{}}}) {
+        UnitRig gate;
         gate.status["stamp_s"] = gate.status["radio"]["slowdown"] = 4;
         gate.add("close", no_age);
-        gate.add("open", both(no_age, {{"stamp", stamp}, {"waited_s", 80}}));
+        gate.add("open", both(no_age, {{"expiry", "expired"}, {"waited_s", waited_s}}));
         gate.step();
         EXPECT_EQ(gate.moves, moves);
     }
@@ -284,18 +269,17 @@ TEST(Gate, AnOpenAtASetTimeNeedsAMeshThatCouldHaveCalledItOff) {
 }
 
 TEST(Gate, AnOpenAtASetTimeAsksForEvidenceAndWaitsForIt) {
-    for (const auto& [evidence_s, report] : {std::pair{594, "1 too late"}, {596, "1 done"}}) {
+    for (const auto& [evidence_s, report] : {std::pair{599, "1 too late"}, {600, "1 done"}}) {
         UnitRig gate;
         const auto step = [&](int time_s, int worked_s) {
             gate.status.update({{"mesh_time", time_s}, {"evidence_age_s", time_s - worked_s}});
             gate.step_at({static_cast<double>(time_s)});
         };
         gate.add(R"({"action": "open", "start_s": 600})");
-        step(594, 560);
+        step(599, 560);
         EXPECT_EQ(gate.evidence_requests, 0U);
-        step(596, 560);
-        EXPECT_EQ(gate.evidence_requests, 1U);
         step(600, 560);
+        EXPECT_GT(gate.evidence_requests, 0U);
         EXPECT_EQ(gate.moves, Words{});
         step(601, evidence_s);
         step(603, evidence_s);
@@ -358,7 +342,7 @@ TEST(Gate, ALateOpenWaitsForWhatTheNodeCannotSave) {
 
 TEST(Gate, APauseHoldsACloseOnlyForAWhile) {
     for (const auto& [text, missing, moves] :
-         {std::tuple{"close", 0, 1U}, {"close", 1, 0U}, {"open", 0, 0U}}) {
+         {std::tuple{"close", 0, 1U}, {"close", 1, 1U}, {"open", 0, 0U}}) {
         UnitRig gate;
         gate.add(text, catch_up);
         gate.status.update({{"pause", "voters"}, {"entries_missing", missing}});
@@ -423,8 +407,8 @@ TEST(Gate, AnOpenYieldsToACloseThatCameMeanwhileButNotTheOtherWayRound) {
     }
 }
 
-TEST(Gate, ACommandThatGrowsTooOldWhileItsNodeIsSlowIsNotObeyed) {
-    for (const Sent& sent : {Sent{"open", aged(61)}, {"open", expired}, {"close", expired}}) {
+TEST(Gate, AnOpenThatGrowsTooOldWhileItsNodeIsSlowIsNotObeyed) {
+    for (const Sent& sent : {Sent{"open", aged(61)}, {"open", expired}}) {
         UnitRig gate;
         as_move_begins(gate, [&] { gate.log[1].update(sent.fields); });
         gate.add(sent.text);
@@ -537,7 +521,8 @@ TEST(Gate, GoesBackOnlyAsFarAsTheHistoriesDifferAndRestoresNoOpenThere) {
 
 TEST(Gate, LeavesAnotherTopicsCommandsAlone) {
     UnitRig gate;
-    gate.others.push_back({.topic = siren_topic()});
+    gate.others.push_back({{.topic = siren_topic()}});
+    gate.others.push_back({{.topic = {.name = "pump", .once = true}}});
     gate.add("open");
     gate.add("sound");
     gate.add(R"({"topic": "pump", "action": "close"})");
@@ -549,7 +534,8 @@ TEST(Gate, LeavesAnotherTopicsCommandsAlone) {
 
 TEST(Gate, SharesTheUnitsStateWithAnotherTopicThatHasAPosition) {
     UnitRig gate;
-    gate.others.push_back({.topic = Topic::declare("pump", "", ""), .position = "on"});
+    gate.others.push_back(
+        {{.topic = Topic::declare("pump", "", ""), .unit = NodeId{4}, .boot = gate.boot, .position = "on"}});
     gate.add("open");
     gate.step();
     EXPECT_EQ(gate.state, "gate open%2C pump on");

@@ -36,6 +36,17 @@ TEST_F(Program, AMoveInTheBackgroundIsAwaited) {
     }
 }
 
+TEST_F(Program, ThatMustStopMayTidyUpButNotGoOn) {
+    const ProgramRunner runner{
+        {"sh", "-c",
+         "cd \"$0\"; trap 'touch tidied' TERM; touch begun; while :; do sleep 0.1; done 2> /dev/null",
+         folder.string()},
+        std::chrono::minutes{10},
+        folder.string()};
+    EXPECT_EQ(runner.run("", "", [&] { return std::filesystem::exists(folder / "begun"); }), "stopped");
+    EXPECT_TRUE(std::filesystem::exists(folder / "tidied"));
+}
+
 TEST_F(Program, AFailedMoveLeavesNothingRunningHoweverItDetached) {
     for (const auto& [then, limit_s, reason] :
          {std::tuple{"exit 3", 600, "program ended with 3"}, {"exit 0", 5, "stuck"}}) {

@@ -109,7 +109,7 @@ TEST_F(Siren, StopsAtOnceThoughALaterSequenceWaits) {
 }
 
 TEST_F(Siren, IsNotCalledOffByAGatesCommand) {
-    others.push_back({.topic = Topic::declare("pump", "on,off", "")});
+    others.push_back({{.topic = Topic::declare("pump", "on,off", "")}});
     add("sound 4=25", {{"zone", "sirens"}});
     step();
     add("close", {{"zone", "west"}});

@@ -33,15 +33,15 @@ public:
     }
 
     void restart() {
-        actuator_.emplace(topic, 2, parse_topic_state(saved).value_or(TopicState{}),
+        actuator_.emplace(topic, late_max_s, parse_topic_state(saved).value_or(TopicState{}),
                           Surroundings{.node = std::bind_front(&UnitRig::call, this),
                                        .run = std::bind_front(&UnitRig::run, this),
                                        .save = std::bind_front(&UnitRig::save, this),
                                        .other_topics = [this] { return others; },
                                        .now_s = [this] { return now_s; },
-                                       .sleep = [this](double seconds) { now_s += seconds; },
                                        .note = [](const std::string&) {},
-                                       .boot = boot});
+                                       .boot = boot,
+                                       .program = "own"});
     }
 
     void reboot() {
@@ -54,6 +54,7 @@ public:
         saved.clear();
         for (Json& entry : log) {
             entry.update({{"before_installation", true}, {"catch_up", true}, {"age_max_s", nullptr}});
+            entry.erase("reported");
         }
         restart();
     }
@@ -71,6 +72,8 @@ public:
                      {"age_max_s", 1},
                      {"catch_up", false},
                      {"before_installation", false}});
+        line.erase("since_stamp_s");
+        line.update({{"zone_size", 1}, {"zone_except", Json::array()}});
         line.update(fields);
         status["delivered"] = status["newest_index"] = entry.index;
     }
@@ -82,25 +85,30 @@ public:
             step();
         }
     }
-    void restart_node() { actuator_->on_outage(); }
+    void restart_node() { node_run += "+"; }
 
     Topic topic;
-    std::vector<TopicState> others;
+    double late_max_s = 2;
+    std::vector<OtherTopic> others;
     Json status = Json::parse(R"({"node": 4, "name": "Ridge 4", "mesh_time": 10, "stamp_s": 1, "delivered": 0,
         "newest_index": 0, "entries_missing": 0, "caught_up": true, "pause": null, "backlog": 0, "cut_off": false,
-        "evidence_age_s": 0, "voters": [1, 2, 3], "radio": {"neighbours": 3, "slowdown": 1}})");
+        "links": [], "evidence_age_s": 0, "voters": [1, 2, 3], "radio": {"neighbours": 3, "slowdown": 1}})");
     std::vector<Json> log;
     std::string history = "a";
     std::string boot = "first";
+    std::string node_run = "first";
     double now_s = 0;
     std::string saved;
     bool can_save = true;
     bool cuts_answers = false;
+    bool is_silent = false;
     std::string program_failure;
     std::function<void(const std::string&)> before = [](const std::string&) {
     };  // each request, "save" and "run"
+    std::function<bool()> keeps_moving = [] { return false; };
 
     Words moves;
+    std::vector<LogIndex> moved;
     Words reports;  // as "3 done" or "2 superseded"
     std::string state;
     std::string state_reported;  // with the last report
@@ -130,6 +138,9 @@ private:
 
     ApiReply call(const std::string& method, const std::string& target) {
         before(target);
+        if (is_silent) {
+            return {.failure = "timed out"};
+        }
         if (target == "/v1/status") {
             return {.status = 200, .body = status.dump()};
         }
@@ -152,11 +163,24 @@ private:
         }
         const bool is_done = rest.find("/done") != std::string::npos;
         reports.push_back(std::to_string(*index) + " " + (is_done ? "done" : option(target, "reason")));
+        log[*index - 1].emplace("reported", is_done ? "done" : "failed");
         state_reported = option(target, "state");
         return {.status = 200};
     }
 
+    [[nodiscard]] Json shown(Json entry) const {
+        entry.emplace("since_stamp_s", entry["age_s"].is_null() ? Json{} : status["mesh_time"]);
+        return entry;
+    }
+
     ApiReply read(const std::string& target) {
+        if (status["caught_up"] == false && option(target, "stale").empty()) {
+            return {.status = 503, .body = R"({"error": "catching_up"})"};
+        }
+        if (const std::string from = option(target, "from"); !from.empty()) {
+            const std::optional<std::size_t> index = index_of(from);
+            return index ? ApiReply{.status = 200, .body = shown(log[*index - 1]).dump()} : other_history();
+        }
         const std::optional<std::size_t> after = index_of(option(target, "after"));
         if (!after) {
             return other_history();
@@ -164,21 +188,23 @@ private:
         const bool is_inbox = target.starts_with("/v1/inbox");
         Json end{{"end", true},
                  {"cursor", log.empty() ? Json("start") : log.back()["cursor"]},
+                 {"run", node_run},
                  {"newest_live", nullptr},
                  {"newest_off_roster", nullptr},
                  {"newest_unjudged", nullptr}};
         ApiReply reply{.status = 200};
-        for (Json entry : std::span{log}.subspan(*after)) {
-            entry["since_stamp_s"] = entry["age_s"].is_null() ? Json{} : status["mesh_time"];
-            ++entries_read;
+        for (const Json& entry : log) {
             if (entry["catch_up"] == false) {
                 end["newest_live"] = entry["index"];
             }
+        }
+        for (const Json& entry : std::span{log}.subspan(*after)) {
+            ++entries_read;
             if (entry["targets"].empty()) {
                 continue;
             }
             if (!is_inbox || entry["verdict"] == "applies") {
-                reply.body += entry.dump() + '\n';
+                reply.body += shown(entry).dump() + '\n';
             } else if (entry["verdict"] == "unknown" || entry["verdict"] == "unproven") {
                 end["newest_unjudged"] = entry["index"];
             }
@@ -187,15 +213,24 @@ private:
         return reply;
     }
 
-    std::string run(const Pending& command) {
+    std::string run(const Pending& command, const std::function<bool()>& must_stop) {
         moves.push_back(command.request.action);
+        moved.push_back(command.index);
         before("run");
+        while (keeps_moving()) {
+            if (must_stop()) {
+                return "stopped";
+            }
+        }
         return program_failure;
     }
 
-    bool save(const TopicState& topic_state) {
+    bool save(std::string_view text) {
+        if (text == saved) {
+            return true;
+        }
         before("save");
-        saved = can_save ? to_text(topic_state) : saved;
+        saved = can_save ? std::string{text} : saved;
         return can_save;
     }
 

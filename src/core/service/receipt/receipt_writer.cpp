@@ -183,15 +183,22 @@ void ReceiptWriter::on_log_changed(Instant now) {
     }
 }
 
-Outcome ReceiptWriter::report(const EntryOutcome& outcome) {
-    if (const auto first = std::ranges::find(known_.outcomes, outcome.index, &EntryOutcome::index);
+std::optional<Outcome> ReceiptWriter::reported(LogIndex index) const {
+    if (const auto first = std::ranges::find(known_.outcomes, index, &EntryOutcome::index);
         first != known_.outcomes.end()) {
         return first->outcome;
     }
     for (const auto& [write, first] : unsaved_) {
-        if (first.index == outcome.index) {
+        if (first.index == index) {
             return first.outcome;
         }
+    }
+    return std::nullopt;
+}
+
+Outcome ReceiptWriter::report(const EntryOutcome& outcome) {
+    if (const std::optional<Outcome> first = reported(outcome.index)) {
+        return *first;
     }
     if (unsaved_.size() == outcomes_kept_max) {
         unsaved_.pop_front();

@@ -38,6 +38,7 @@ public:
     void on_log_changed(Instant now);
     // Gives the outcome that stands: the first one reported.
     Outcome report(const EntryOutcome& outcome);
+    [[nodiscard]] std::optional<Outcome> reported(LogIndex index) const;
     // An application may tell the state just after the outcome. That receipt then goes once more.
     void on_state_changed(Instant now);
     // The mesh remembers a notice that this node's disk may have forgotten.

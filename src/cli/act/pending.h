@@ -1,0 +1,53 @@
+// All that `emberline act` knows of a command that is in force, or that it has yet to deal with.
+#pragma once
+
+#include "cli/act/topic.h"
+#include "core/service/console/command.h"
+#include "core/time/freshness.h"
+
+namespace emberline::act {
+
+// As its node last showed it.
+struct Sighting {
+    bool is_proven = true;
+    bool applies = true;  // false if the node cannot tell
+    Expiry expiry = Expiry::unknown;
+    double age_min_s = 0;
+    std::optional<double> age_max_s;
+    std::optional<double> waited_s;  // at its console
+    double stamped_s = 0;            // in mesh time
+    std::optional<double> since_stamp_s;
+    double since_stamp_min_s = 0;
+    bool before_installation = false;
+    bool is_surely_before_installation = false;
+    std::optional<Outcome> reported;  // the node's record, which stands in for one that was lost here
+};
+
+struct Pending {
+    // These are saved.
+    LogIndex index = 0;
+    std::string cursor;  // empty if the node cannot show it again
+    std::string payload;
+    Request request;
+    bool is_timely = false;               // it came before its expiry
+    bool may_be_outdated = false;         // by a move of which the record is gone
+    bool may_have_happened = false;       // an event, of which the outcome is not on record
+    std::optional<std::string> moved_in;  // the boot in which the program last ran for it
+
+    bool is_safe = false;
+    std::vector<std::string> partners;  // the unit's other topics that it is for
+    Sighting seen;
+    bool was_found = false;  // in the log when the unit started, so it is the position to take
+    bool was_early = false;  // seen before its start time
+    std::optional<LogIndex> known_at_start;  // no later entry was given before its start time
+    bool is_doubted = false;
+    double since_s = 0;  // when it was first seen, or `is_doubted` last changed
+
+    // Past its start time. Nothing if it has none, or the node cannot tell.
+    [[nodiscard]] std::optional<double> late_s() const {
+        return request.start_s && seen.since_stamp_s ? std::optional{*seen.since_stamp_s - *request.start_s}
+                                                     : std::nullopt;
+    }
+};
+
+}  // namespace emberline::act

@@ -1,0 +1,233 @@
+// Scenes whose timing the model's rounds are too coarse for.
+#include "cli/act/unit_rig.h"
+#include "cli/frame/command.h"
+#include "support/open_bug.h"
+
+namespace emberline::act {
+namespace {
+
+using testing::Contains;
+using testing::IsEmpty;
+
+// The next move lasts 30 s, in the first of which that command comes. It expires in the fifth.
+void send_during_move(UnitRig& unit, const std::string& text) {
+    unit.keeps_moving = [&unit, text, second = 0]() mutable {
+        unit.now_s += 1;
+        if (++second == 1) {
+            unit.add(text);
+        } else if (second == 5) {
+            unit.log.back()["expiry"] = "expired";
+        }
+        return second < 30;
+    };
+}
+
+void kill_in_move(UnitRig& unit) {
+    unit.keeps_moving = []() -> bool { throw std::logic_error("killed"); };
+    EXPECT_THROW(unit.step(), std::logic_error);
+    unit.keeps_moving = [] { return false; };
+}
+
+TEST(Gate, ACloseDoesNotExpireBehindAMove) {
+    UnitRig gate;
+    gate.add("open");
+    send_during_move(gate, "close");
+    gate.step_at({0, 30});
+    EXPECT_EQ(gate.reports, (Words{"1 done", "2 done"}));
+}
+
+TEST(Gate, ACloseThatAPowerCutEndedIsFinishedWithoutTheMeshOrTheNode) {
+    for (const bool is_silent : {false, true}) {
+        UnitRig gate;
+        gate.add("open");
+        gate.step();
+        gate.add("close");
+        kill_in_move(gate);
+        gate.log[1]["expiry"] = "expired";
+        gate.status["caught_up"] = false;
+        gate.is_silent = is_silent;
+        gate.reboot();
+        for (const double time_s : {0, 19, 20, 60}) {
+            try {
+                gate.step_at({time_s});
+            } catch (const CommandFailure&) {
+                EXPECT_TRUE(is_silent);
+            }
+            EXPECT_EQ(std::ranges::count(gate.moves, "close"), time_s < 20 ? 1 : 2);
+        }
+    }
+}
+
+TEST(Gate, ACloseThatOnlyItsNodeHadSavedIsObeyedBeforeThatCatchesUp) {
+    UnitRig gate;
+    gate.add("close");
+    gate.status["caught_up"] = false;
+    gate.reboot();
+    gate.step_at({0, 20});
+    EXPECT_EQ(gate.moves, Words{"close"});
+    gate.status["caught_up"] = true;
+    gate.step_at({30, 60});
+    EXPECT_EQ(std::pair(gate.moves, gate.reports), std::pair(Words{"close"}, Words{"1 done"}));
+}
+
+TEST(Gate, AnOldCloseWaitsForARefillOnlyWhileThatGoesOn) {
+    UnitRig gate;
+    gate.status["entries_missing"] = 500;
+    gate.add("close", {{"catch_up", true}, {"age_min_s", 3600}});
+    for (const double time_s : {0, 15, 30, 45}) {
+        gate.add("map", {{"catch_up", true}, {"targets", Json::array()}});
+        gate.step_at({time_s});
+    }
+    EXPECT_THAT(gate.moves, IsEmpty());
+    gate.step_at({65});
+    EXPECT_EQ(gate.moves, Words{"close"});
+}
+
+TEST(Gate, AnOpenOfUnknownTimeOrExpiryDoesNotSwallowAClose) {
+    for (const char* const text : {"open", "open 4=3600"}) {
+        UnitRig gate;
+        gate.add("close");
+        gate.add(text, {{"age_s", nullptr}, {"age_max_s", nullptr}, {"expiry", "unknown"}});
+        gate.step_at({0, 20, 21});
+        EXPECT_EQ(gate.moves, Words{"close"});
+        EXPECT_THAT(gate.reports, Contains("2 may have expired"));
+    }
+}
+
+TEST(Gate, ACloseOfUnknownTimeWaitsUntilItIsSurelyDueAndNoOpenIsRestoredMeanwhile) {
+    UnitRig gate;
+    gate.add("open");
+    gate.step();
+    gate.add("close 4=600", {{"age_s", nullptr}, {"age_min_s", 620}, {"waited_s", 30}});
+    gate.reboot();
+    gate.step_at({0, 6, 30, 60});
+    EXPECT_EQ(gate.moves, Words{"open"});
+    gate.log[1]["age_min_s"] = 630;
+    gate.step();
+    EXPECT_EQ(gate.moves, (Words{"open", "close"}));
+}
+
+TEST(Gate, TakesItsPositionInABusyMeshAndOverLinksAlone) {
+    for (const bool is_busy : {false, true}) {
+        UnitRig gate;
+        gate.add("open");
+        gate.step();
+        gate.log[0]["catch_up"] = true;
+        if (is_busy) {
+            gate.status["backlog"] = 3;
+            gate.add("map", {{"targets", Json::array()}});
+        } else {
+            gate.status["radio"]["neighbours"] = 0;
+            gate.status["links"].push_back({{"peer", 1}});
+        }
+        gate.reboot();
+        gate.step_at({0, 6});
+        EXPECT_EQ(gate.moves, Words(2, "open"));
+    }
+}
+
+TEST(Gate, AnOpenWaitsAgainAfterItsNodeWasFrozen) {
+    UnitRig gate;
+    gate.add("open", {{"catch_up", true}});
+    gate.step();
+    gate.before = [&](const std::string&) { gate.now_s = 25; };
+    gate.step();
+    EXPECT_THAT(gate.moves, IsEmpty());
+}
+
+std::size_t answers_to_missed(int count) {
+    UnitRig gate;
+    for (int sent = 0; sent < count; ++sent) {
+        gate.add("close");
+    }
+    gate.step_at({0, 5, 10, 15, 20, 25, 30, 35});
+    return gate.reports.size();
+}
+
+TEST(Gate, AnswersHundredsOfMissedCommands) {
+    EXPECT_EQ(answers_to_missed(240), 240U);
+}
+
+TEST(Gate, OpenBugAndMoreThanItsNodeKeepsReportsOf) {
+    const std::size_t answers = answers_to_missed(300);
+    expect_open_bug([&] { EXPECT_EQ(answers, 300U); });
+}
+
+TEST(Event, IsEndedByTheSafeAction) {
+    UnitRig siren{siren_topic()};
+    siren.add("sound");
+    send_during_move(siren, "stop");
+    siren.step();
+    EXPECT_EQ(siren.now_s, 1);
+    siren.step();
+    EXPECT_EQ(siren.reports, (Words{"1 stopped", "2 done"}));
+}
+
+TEST(Event, DoesNotExpireBehindAnother) {
+    UnitRig siren{siren_topic()};
+    siren.add("sound");
+    send_during_move(siren, "sound 4=50");
+    siren.step();
+    siren.status["mesh_time"] = 50;
+    siren.step();
+    EXPECT_EQ(siren.reports, (Words{"1 done", "2 done"}));
+}
+
+TEST(Event, KeepsItsTurnThoughItsUnitIsRenamed) {
+    UnitRig siren{siren_topic()};
+    siren.add("sound former=10 *=99", {{"own_name", "former"}});
+    siren.step();
+    EXPECT_EQ(siren.reports, Words{"1 done"});
+}
+
+TEST(Event, IsNotCalledOffByACommandOfNoTopic) {
+    UnitRig siren{siren_topic()};
+    siren.add("sound 4=10");
+    siren.add("close");
+    siren.step();
+    EXPECT_EQ(siren.reports, (Words{"1 done", "2 not understood"}));
+}
+
+TEST(Event, StartsOnTimeOnASlowCardThoughItRestartsAsItWaits) {
+    for (const bool restarts : {false, true}) {
+        UnitRig siren{siren_topic()};
+        siren.before = [&](const std::string& event) {
+            siren.status["mesh_time"] = siren.now_s += event == "save" ? 3 : 0;
+            EXPECT_TRUE(event != "run" || siren.now_s == 60) << siren.now_s;
+        };
+        siren.add("sound 4=60");
+        siren.step_at({0, 54.5});
+        if (restarts) {
+            siren.restart();
+        }
+        siren.step_at({58, 60});
+        EXPECT_EQ(siren.reports, Words{"1 done"});
+    }
+}
+
+TEST(Event, HappensOnceThoughItsFileIsLostOrItsCursorGoesBack) {
+    for (const std::string loss : {"removed", "damaged", "history"}) {
+        UnitRig siren{siren_topic()};
+        siren.add("stop");
+        siren.step();
+        siren.add("sound");
+        siren.add("map", {{"targets", Json::array()}});
+        if (loss == "history") {
+            siren.step();
+            siren.log.pop_back();
+            siren.log.back().erase("reported");
+        } else {
+            kill_in_move(siren);
+            siren.saved = loss == "removed" ? "" : to_text({.has_gone_back = true, .was_lost = true});
+            siren.restart();
+        }
+        siren.step_at({0, 6, 30});
+        EXPECT_EQ(siren.moves, (Words{"stop", "sound"})) << loss;
+        siren.add("sound", {{"cursor", "new"}});
+        siren.step();
+        EXPECT_EQ(siren.moves.size(), 3U) << loss;
+    }
+}
+
+}  // namespace
+}  // namespace emberline::act

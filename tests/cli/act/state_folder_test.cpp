@@ -1,0 +1,89 @@
+#include "cli/act/state_folder.h"
+
+#include "bundle/private_files.h"
+#include "cli/act/unit_rig.h"
+#include "support/scratch_folder.h"
+
+namespace emberline::act {
+namespace {
+
+TEST(StateFolder, TellsWhetherAnotherTopicRunsAndHasSaved) {
+    const ScratchFolder scratch;
+    const StateFolder gate{scratch.path(), "gate"};
+    std::optional<StateFolder> lamp{std::in_place, scratch.path(), "lamp"};
+    lamp->save(to_text({.position = "on"}));
+    EXPECT_TRUE(gate.others().at(0).is_running && gate.others().at(0).is_saved);
+
+    std::filesystem::create_directories(scratch.path() / "lamp.json.new/in-the-way");
+    EXPECT_THROW(lamp->save(to_text({})), std::system_error);
+    EXPECT_FALSE(gate.others().at(0).is_saved);
+    lamp.reset();
+    EXPECT_FALSE(gate.others().at(0).is_running);
+}
+
+TEST(StateFolder, ThatIsRemovedComesBackWithItsLock) {
+    const ScratchFolder scratch;
+    const std::filesystem::path path = scratch.path() / "data.act";
+    StateFolder folder{path, "gate"};
+    for (int round = 0; round < 2; ++round) {
+        std::filesystem::remove_all(path);
+        folder.save(to_text({.position = "open"}));
+        EXPECT_EQ(folder.load().position, "open");
+    }
+    EXPECT_THROW(StateFolder(path, "gate"), InputError);
+    write_private_file(path / "gate.json", "damaged");
+    EXPECT_TRUE(folder.load().was_lost);
+}
+
+std::string file_of_3_0_0(const Json& fields) {
+    Json file = Json::parse(R"({"begun": "", "boot": "first", "cursors": ["a-1"], "has_gone_back": false,
+        "last_move": {"action": "", "boot": "", "expiring": "", "index": 0, "payload": []},
+        "owed": [], "position": "unknown", "timely": "", "unit": 4,
+        "topic": {"actions": ["open", "close"], "name": "gate", "once": false, "safe": "close"}})");
+    file.merge_patch(fields);
+    return file.dump();
+}
+
+TEST(FileOf300, KeepsItsPositionItsReportsAndItsMoveForTheNextBoot) {
+    for (const auto& [action, expiring, repeats] :
+         {std::tuple{"open", "", 1U}, {"open", "a-1", 0U}, {"close", "a-1", 1U}}) {
+        UnitRig gate;
+        gate.add(action, {{"expiry", std::string{expiring}.empty() ? "live" : "expired"}});
+        gate.saved = file_of_3_0_0(
+            {{"position", action},
+             {"owed", {{{"cursor", "a-1"}, {"is_done", true}, {"reason", ""}}}},
+             {"last_move", {{"action", action}, {"boot", "first"}, {"expiring", expiring}, {"index", 1}}}});
+        gate.restart();
+        gate.step_at({0, 30});
+        EXPECT_EQ(std::tuple(gate.moves, gate.reports, gate.state),
+                  std::tuple(Words{}, Words{"1 done"}, action));
+        gate.reboot();
+        gate.step_at({40, 70});
+        EXPECT_EQ(gate.moves, Words(repeats, action));
+    }
+}
+
+TEST(FileOf300, KeepsItsRefusal) {
+    UnitRig gate;
+    gate.add("open");
+    gate.saved = file_of_3_0_0(Json::object());
+    gate.reboot();
+    gate.step_at({0, 30});
+    EXPECT_EQ(gate.moves, Words{});
+}
+
+TEST(FileOf300, KeepsAnEventThatWaitsOrHasBegun) {
+    for (const auto& [begun, report] : {std::pair{"", "2 done"}, {"a-2", "2 interrupted"}}) {
+        UnitRig siren{siren_topic()};
+        siren.add("stop");
+        siren.add("sound 4=10", {{"expiry", "expired"}});
+        siren.saved = file_of_3_0_0({{"timely", "a-2"}, {"begun", begun}});
+        siren.restart();
+        siren.restart();
+        siren.step();
+        EXPECT_EQ(siren.reports, Words{report});
+    }
+}
+
+}  // namespace
+}  // namespace emberline::act

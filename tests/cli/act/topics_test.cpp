@@ -1,0 +1,87 @@
+// A unit's topics share its state, and its report on a command that several of them claim.
+#include "cli/act/unit_rig.h"
+
+namespace emberline::act {
+namespace {
+
+class TwoTopics : public testing::Test, public UnitRig {
+protected:
+    OtherTopic& door = others.emplace_back(OtherTopic{{.topic = Topic::declare("door", "open,close", "close"),
+                                                       .program = "other",
+                                                       .unit = NodeId{4},
+                                                       .boot = boot,
+                                                       .position = "open"}});
+};
+
+TEST_F(TwoTopics, ACommandIsDoneOnlyOnceBothHaveDoneIt) {
+    for (const bool is_done : {true, false}) {
+        add("close");
+        step_at({now_s, now_s + 600});
+        EXPECT_EQ(reports.size(), log.size() - 1);
+        door.state.outcomes.emplace_back(log.back()["cursor"], is_done);
+        restart();
+        step();
+    }
+    EXPECT_EQ(reports, (Words{"1 done", "2 door failed"}));
+}
+
+TEST_F(TwoTopics, OneThatHasStoppedFailsWhatIsForBoth) {
+    door.is_running = false;
+    add("gate close");
+    step();
+    add("close");
+    step_at({0, 20});
+    EXPECT_EQ(reports, (Words{"1 done", "2 door is not running"}));
+}
+
+TEST_F(TwoTopics, AFormerNameIsNoOtherTopic) {
+    door.is_running = false;
+    door.state.program = "own";
+    add("close");
+    step();
+    EXPECT_EQ(std::pair(reports, state), std::pair(Words{"1 done"}, std::string{"close"}));
+}
+
+TEST_F(TwoTopics, OneMovesThoughTheOtherHasFailed) {
+    add("open", {{"reported", "failed"}});
+    step();
+    EXPECT_EQ(moves, Words{"open"});
+}
+
+TEST_F(TwoTopics, NeitherVouchesForAPositionThatTheOtherMayHaveLeft) {
+    add("close");
+    step();
+    EXPECT_EQ(state, "door open%2C gate close");
+    door.is_saved = false;
+    step();
+    EXPECT_EQ(state, "door unknown%2C gate close");
+    door.is_saved = true;
+    door.state.boot = "earlier";
+    step();
+    EXPECT_EQ(state, "door unknown%2C gate close");
+
+    std::string shown;
+    before = [&](const std::string& event) {
+        shown = event == "run" ? parse_topic_state(saved).value().position : shown;
+    };
+    add("open");
+    step();
+    EXPECT_EQ(shown, "unknown");
+}
+
+TEST_F(TwoTopics, ACommandToAListOfZonesMayBeForTheirOtherMembers) {
+    add("gate open");
+    add("sound",
+        {{"wording", {{"zones", Words{"north", "south"}}, {"members", {4}}, {"numbered", Json::array()}}}});
+    step();
+    EXPECT_EQ(reports, Words{"1 done"});
+}
+
+TEST_F(TwoTopics, ACommandToAThirdIsNotUnderstood) {
+    add(R"({"topic": "gaet", "action": "close"})");
+    step();
+    EXPECT_EQ(reports, Words{"1 not understood"});
+}
+
+}  // namespace
+}  // namespace emberline::act
