@@ -27,6 +27,7 @@ std::optional<NodeConfig> require_no_lost_entries(const InstallOptions& options,
     std::optional<NodeConfig> owner;
     const LogIndex inherited = next.config.inheritance.entries;
     LogIndex last = 0;
+    LogIndex newest = 0;
     std::optional<LogIndex> differs_at;
     try {
         owner = next.predecessor ? owner_of_data(data, options.folder) : std::nullopt;
@@ -36,6 +37,7 @@ std::optional<NodeConfig> require_no_lost_entries(const InstallOptions& options,
         const Store store{data, owner->mesh, owner->id};
         SavedLog log{*owner, store.recover(), store};
         last = log.delivered();
+        newest = log.newest();
         if (const LogIndex shared = std::min(last, inherited); shared >= log.first_index()) {
             const auto copy = weakly_canonical(absolute(options.source) / ".." / inherited_log_file);
             if (hash_in_log_file(copy, shared, output) != log.entry(shared).hash) {
@@ -56,6 +58,16 @@ std::optional<NodeConfig> require_no_lost_entries(const InstallOptions& options,
                 "at or before entry {}.\nNothing was done. Export its log. To give its side up, "
                 "move {} aside, and run this again",
                 last, *differs_at, printable(data.string())));
+    }
+    if (newest > std::max(last, inherited)) {
+        throw CommandFailure(
+            ExitCode::negative,
+            fmt::format(
+                "ENTRIES {} TO {} WOULD BE LOST: this unit was still fetching the log up to there, and "
+                "the successor lacks them.\nNothing was done. Let it catch up beside the other "
+                "survivors, and make the successor again, from this unit. To give them up, move {} "
+                "aside, and run this again",
+                inherited + 1, newest, printable(data.string())));
     }
     if (last > inherited) {
         throw CommandFailure(

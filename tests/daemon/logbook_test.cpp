@@ -55,6 +55,25 @@ TEST_F(KeptLogbook, AStampsLeadDoesNotMakeItsTimeOfDayLater) {
     EXPECT_EQ(logbook->record_of(ahead).time, record(2).time);
 }
 
+TEST_F(KeptLogbook, ALateRetryOnlyAddsToTheReceipts) {
+    using enum ReceiptState;
+    logbook->note(CommandUpdate{.index = 2,
+                                .receipts = {{NodeId{7}, done}, {NodeId{8}, failed}, {NodeId{9}, delivered}},
+                                .reasons = {{NodeId{8}, "jammed"}}});
+    save(logbook->unsaved());
+    CommandUpdate retry{.index = 2,
+                        .receipts = {{NodeId{7}, delivered}, {NodeId{8}, unknown}, {NodeId{9}, done}}};
+    retry.is_repeat = true;
+    logbook->note(retry);
+    save(logbook->unsaved());
+    reopen();
+    logbook->recall(retry);
+    EXPECT_EQ(record(2).receipts,
+              R"([{"target":7,"state":"done"},{"target":8,"state":"failed","reason":"jammed"},)"
+              R"({"target":9,"state":"done"}])"
+              "\n");
+}
+
 TEST_F(KeptLogbook, WhatCannotBeSavedIsBounded) {
     for (LogIndex index = 1; index <= commands_known_max + 1; ++index) {
         note(index, ReceiptState::done);

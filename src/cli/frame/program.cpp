@@ -6,6 +6,7 @@
 
 #include <CLI/CLI.hpp>
 #include <iostream>
+#include <span>
 
 #include "cli/frame/command.h"
 #include "core/base/formats.h"
@@ -50,7 +51,20 @@ void fill_closed_streams() {
     }
 }
 
+// A script's empty variable leaves an option with no value, and CLI11 would then take the next word for it.
+void refuse_empty_values(std::span<const char* const> words) {
+    for (const std::string_view word : words) {
+        if (word == "--") {
+            return;
+        }
+        if (word.starts_with("--") && word.find('=') == word.size() - 1) {
+            throw InputError(fmt::format("{} has no value", printable(word)));
+        }
+    }
+}
+
 ExitCode parse_and_run(CLI::App& app, const Invocation& invocation, int argc, const char* const* argv) {
+    refuse_empty_values({argv, argv + argc});
     try {
         app.parse(argc, argv);
     } catch (const CLI::Success& help_or_version) {
@@ -132,7 +146,15 @@ Option Command::add_option(const std::string& names, const std::string& help, co
     CLI::Option* const added = app_->add_option(names, assign_all, help);
     added->type_name(shape.value_name)->default_str(shape.default_text);
     if (shape.repeats && added->get_positional()) {
-        added->expected(1, -1)->allow_extra_args();
+        // Not allow_extra_args(), with which CLI11 would read a word in square brackets as a list.
+        added->expected(CLI::detail::expected_max_vector_size, -1);
+    }
+    if (!added->get_positional()) {
+        added->check([app = app_](const std::string& text) {
+            const bool is_option =
+                text.starts_with("--") && app->get_option_no_throw(text.substr(0, text.find('='))) != nullptr;
+            return is_option ? fmt::format("it has no value before {}", printable(text)) : "";
+        });
     }
     if (shape.repeats) {
         added->take_all();

@@ -65,7 +65,7 @@ void Logbook::note(const DayClock::Reading& reading) {
 
 void Logbook::note(const CommandUpdate& progress) {
     if (progress.index && !progress.receipts.empty()) {
-        unsaved_commands_.insert_or_assign(*progress.index, progress);
+        unsaved_commands_.insert_or_assign(*progress.index, with_recorded_receipts(progress));
     }
     if (unsaved_commands_.size() > commands_known_max) {  // only if the logbook cannot be written
         unsaved_commands_.erase(unsaved_commands_.begin());
@@ -91,16 +91,39 @@ EntryRecord Logbook::record_of(const Entry& entry) const {
     if (const std::optional<DayClock::Date> date = date_of(entry)) {
         record = {.time = utc_text(date->time), .clock = console_.id, .estimated = date->estimated};
     }
-    std::optional<Bytes> receipts;
-    if (const auto unsaved = unsaved_commands_.find(entry.index); unsaved != unsaved_commands_.end()) {
-        receipts = receipts_of(unsaved->second);
-    } else if (store_ && entry.console == console_.id) {
-        receipts = store_->read_entry(entry.index);
-    }
-    if (receipts) {
-        record.receipts.assign(receipts->begin(), receipts->end());
+    if (entry.console == console_.id || unsaved_commands_.contains(entry.index)) {
+        const Bytes receipts = receipts_at(entry.index);
+        record.receipts.assign(receipts.begin(), receipts.end());
     }
     return record;
+}
+
+Bytes Logbook::receipts_at(LogIndex index) const {
+    if (const auto unsaved = unsaved_commands_.find(index); unsaved != unsaved_commands_.end()) {
+        return receipts_of(unsaved->second);
+    }
+    return store_ ? store_->read_entry(index).value_or(Bytes{}) : Bytes{};
+}
+
+// The retry of a command that the node has forgotten begins with blank receipts.
+CommandUpdate Logbook::with_recorded_receipts(CommandUpdate progress) const {
+    if (!progress.is_repeat) {
+        return progress;
+    }
+    for (const auto& told : nlohmann::json::parse(receipts_at(progress.index.value()), nullptr, false)) {
+        const auto receipt =
+            std::ranges::find(progress.receipts, told.at("target").get<NodeId>(), &Receipt::target);
+        const auto state = static_cast<ReceiptState>(
+            std::ranges::find(receipt_state_names, told.at("state").get<std::string>()) -
+            receipt_state_names.begin());
+        if (receipt != progress.receipts.end() && receipt->state < std::min(state, ReceiptState::done)) {
+            receipt->state = state;
+            if (told.contains("reason")) {
+                progress.reasons[receipt->target] = told.at("reason");
+            }
+        }
+    }
+    return progress;
 }
 
 Bytes Logbook::receipts_of(const CommandUpdate& progress) const {

@@ -30,6 +30,8 @@ public:
 
 private:
     [[nodiscard]] Bytes receipts_of(const CommandUpdate& progress) const;
+    [[nodiscard]] Bytes receipts_at(LogIndex index) const;
+    [[nodiscard]] CommandUpdate with_recorded_receipts(CommandUpdate progress) const;
 
     std::filesystem::path folder_;
     NodeConfig console_;

@@ -1,0 +1,49 @@
+"""The tools take words as they were typed, and end with 0 only if nothing was left out."""
+
+import shutil
+
+import pytest
+from test_act import Unit
+
+
+def test_the_program_of_act_gets_its_arguments_as_typed(mesh):
+    mesh.send_until_live_at(mesh.relays[0])
+    unit = Unit(mesh)
+    words = ("[17,27]", "[]", "[x]", "a,b", "--pin=", "--json")
+    unit.start("valve", arguments=words)
+    assert unit.ask("valve 5") == "done"
+    assert unit.moves() == [" ".join((*words, "5"))]
+
+
+@pytest.mark.parametrize("words", [("--retry-key=", "--urgent"), ("--retry-key", "--urgent"), ("--subject=", "now"),
+                                   ("--subject", "--if-quiet-since=0")])
+def test_an_option_with_no_value_does_not_take_the_next_word(lone_console, cli, words):
+    assert "has no value" in cli("send", "close", *words, "--data", lone_console.data, code=2).stderr
+
+
+def test_a_new_row_with_a_retired_id_is_refused_and_its_old_row_is_not(lone_console, cli, tmp_path):
+    def provision(name, *words, code=0):
+        (tmp_path / "site.csv").write_text(f"id,role,name,zone\n1,console,base,\n2,relay,{name},north\n")
+        return cli("provision", "site.csv", "--rename", "--data", lone_console.data, *words, code=code)
+
+    provision("burnt")
+    provision("burnt", "--retire", 2)
+    provision("burnt")
+    assert "is retired" in provision("new-gate", code=2).stderr
+
+
+def test_a_successor_is_not_installed_on_a_unit_with_later_entries_still_undelivered(mesh, cli, tmp_path):
+    console, relay = mesh.consoles[0], mesh.relays[0]
+    console.send(b"first")
+    relay.log(2, console.send(b"second", wait="delivered")["index"] - 1)
+    old_mesh = relay.status()["mesh"]
+    relay.stop()
+    console.send(b"never heard", wait="delivered")
+    # An imported copy is not delivered until the mesh has vouched for it, just as entries past a gap are not.
+    cli("log", "export", "log.jsonl", "--data", console.data)
+    shutil.copytree(console.bundle, tmp_path / "unit/bundle")
+    cli("log", "import", "log.jsonl", "--bundle", "unit/bundle", "--data", "unit/data")
+    cli("successor", "nodes.csv", "--out", "heirs", "--bundle", relay.bundle, "--data", relay.data,
+        "--abandon-mesh", old_mesh)
+    refusal = cli("install", f"heirs/{console.id}", "--to", "unit/bundle", code=1).stderr
+    assert "ENTRIES 3 TO 3 WOULD BE LOST" in refusal
