@@ -315,7 +315,7 @@ bool RosterLog::was_amended(NodeId id, AdminNumber known, LogIndex index) const 
 }
 
 // A relay lacks the others' founding names, so any name may be one of those. An entry does not say which
-// enrolments its console had, so only those count that follow a retirement which it had missed.
+// enrolments its console had, so then only those count that follow a retirement which it had missed.
 bool RosterLog::may_have_heir(NodeId id, AdminNumber known, LogIndex index) const {
     const Holder retired = holder(id, index);
     if (!retired.is_retired) {
@@ -323,14 +323,15 @@ bool RosterLog::may_have_heir(NodeId id, AdminNumber known, LogIndex index) cons
     }
     std::optional<std::string> name;
     for (const Naming& naming : namings_) {
-        if (naming.id == id && naming.index < index && !naming.is_enrolment) {
+        if (naming.id == id && naming.index < index) {
             name = naming.name;
         }
     }
     const LogIndex seen = index_of(known);
     return std::ranges::any_of(namings_, [&](const Naming& naming) {
         return naming.id != id && naming.index > seen && naming.index < index && !naming.name.empty() &&
-               naming.name == name.value_or(naming.name) && (!naming.is_enrolment || retired.since > seen);
+               naming.name == name.value_or(naming.name) &&
+               (name || !naming.is_enrolment || retired.since > seen);
     });
 }
 

@@ -11,6 +11,7 @@
 #include "core/service/read/entry_search.h"
 #include "core/service/roster/node_roster.h"
 #include "core/support/log_rig.h"
+#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -191,7 +192,7 @@ private:
         const std::string name = words_of(given.key).name;
         const RosterLog& known = rosters_.at(given.seen);
         const RosterLog& then = rosters_.at(given.entry.index);
-        if (name.empty() || known.number() == then.number()) {
+        if (name.empty() || (known.number() == then.number() && known.called(name) == then.called(name))) {
             EXPECT_EQ(given.entry.verdict, Verdict::applies) << "it relied on nothing that has changed";
         } else if (const NodeId meant = known.called(name).front();
                    known.lists(meant) && std::ranges::count(then.called(name), meant) == 0) {
@@ -230,6 +231,33 @@ TEST(RosterMeaning, ARetryCountsOnceAndAnEntryMeansTheSameForEverAtEveryNode) {
         }
         play.check();
     }
+}
+
+TEST(RosterMeaning, ANewUnitTakesARetiredOnesName) {
+    RosterLog roster{FoundingRoster{founding()}};
+    roster.apply(1, UnitRecord{.number = 1, .amended = {{{gates[1], "b"}}}});
+    roster.apply(2, UnitRecord{.number = 2, .retired = {{gates[0], 0}, {gates[1], 0}}});
+    EXPECT_FALSE(roster.may_have_heir(gates[0], 1, 3));
+    roster.apply(3, Enrolment{.id = gates[3], .incarnation = {1}, .label = UnitLabel{gates[3], "a"}});
+    EXPECT_FALSE(roster.may_have_heir(gates[1], 1, 4));
+    roster.apply(4, Enrolment{.id = gates[4], .incarnation = {1}, .label = UnitLabel{gates[4], "b"}});
+    EXPECT_TRUE(roster.may_have_heir(gates[0], 1, 5));
+    EXPECT_TRUE(roster.may_have_heir(gates[1], 2, 5));
+    // Its console knew of the retirement, and no record has told the relays that name.
+    expect_open_bug([&] { EXPECT_TRUE(roster.may_have_heir(gates[0], 2, 5)); });
+}
+
+TEST(RosterMeaning, TriesOfTheLastReleaseKeepTheirVerdicts) {
+    Witness relay{gates[0], Role::relay};
+    Entry entry{.payload = Bytes(180), .by_name = true, .retry_tag = packed({.hash = 1})};
+    for (const NodeId gate : {gates[0], gates[1], gates[2]}) {
+        entry.targets = {gate};
+        entry.wording = gate == gates[2] ? std::optional{Wording{}} : std::nullopt;
+        set_blank_proof(entry, ProofKind::macs);
+        relay.append(entry);
+    }
+    EXPECT_EQ(relay.read(2).verdict, Verdict::applies);
+    EXPECT_EQ(relay.read(3).repeat_of, 1U);
 }
 
 }  // namespace

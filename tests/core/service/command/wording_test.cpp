@@ -1,0 +1,65 @@
+// The forms of a wording, on air and in a console's book.
+#include <gtest/gtest.h>
+
+#include "core/base/random.h"
+#include "core/service/command/address.h"
+#include "core/service/command/command_body.h"
+#include "core/service/console/command_record.h"
+
+namespace emberline {
+namespace {
+
+Submission to_list() {
+    return {.payload = Bytes(40, 1),
+            .targets = {NodeId{3}, NodeId{4}, NodeId{5}},
+            .by_name = true,
+            .named_units = std::vector{NodeId{3}, NodeId{4}},
+            .listed_zones = {"north", "south"},
+            .numbered_units = {NodeId{4}}};
+}
+
+Entry opened(Draft draft) {
+    return open_entry(0, {.kind = draft.kind, .body = std::move(draft.body)});
+}
+
+TEST(Wording, ComesBackFromTheAirAndFromTheBook) {
+    const Entry entry = entry_of(to_list());
+    EXPECT_EQ(entry.wording, (Wording{{"north", "south"}, {NodeId{5}}, {NodeId{4}}}));
+    EXPECT_EQ(opened(seal(entry)), entry);
+    Submission passed{.payload = entry.payload, .targets = entry.targets};
+    ASSERT_TRUE(decode_extras(encode_extras(to_list()), passed));
+    EXPECT_EQ(entry_of(passed), entry);
+}
+
+TEST(Wording, OfNamesAloneTakesNoByte) {
+    for (AdminNumber number = 0; number < 64; ++number) {
+        Entry entry{.payload = {1}, .targets = {NodeId{3}}, .roster_number = number, .by_name = true};
+        const std::size_t before = seal(entry).body.size();
+        entry.wording.emplace();
+        EXPECT_EQ(seal(entry).body.size(), before);
+    }
+}
+
+TEST(Wording, AnyDamagedFormIsReadAlikeOnceItIsSealedAgain) {
+    Random random{Seed{1}};
+    const auto damaged = [&](Bytes bytes) {
+        for (std::uint64_t flips = 1 + random.below(4); flips > 0; --flips) {
+            bytes.at(random.below(bytes.size())) ^= static_cast<std::uint8_t>(1U << random.below(8));
+        }
+        return bytes;
+    };
+    for (int round = 0; round < 20'000; ++round) {
+        const Entry entry = opened({MessageKind::extended, damaged(seal(entry_of(to_list())).body)});
+        ASSERT_LE(keys_named(entry).size(), entry_keys_max);
+        if (entry.wording && !command_body_fault(entry)) {
+            ASSERT_EQ(seal(opened(seal(entry))).body, seal(entry).body) << round;
+        }
+        if (Submission one, again; decode_extras(damaged(encode_extras(to_list())), one)) {
+            ASSERT_TRUE(decode_extras(encode_extras(one), again)) << round;
+            ASSERT_EQ(again.listed_zones, one.listed_zones) << round;
+        }
+    }
+}
+
+}  // namespace
+}  // namespace emberline
