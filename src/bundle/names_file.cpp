@@ -108,18 +108,19 @@ UnitLabel label_from_json(const nlohmann::json& unit) {
 }
 
 Directory read_names(const std::filesystem::path& folder, MeshId mesh) {
-    std::optional<Directory> directory;
+    Directory directory;
+    std::string owner;
     if (exists(folder / names_file)) {
         read_document(folder / names_file, [&](const nlohmann::json& document) {
-            if (document.at("mesh") == hex_name(mesh)) {
-                directory = directory_from_json(document);
-            }
+            owner = document.at("mesh");
+            directory = owner == hex_name(mesh) ? directory_from_json(document) : Directory{};
         });
     }
-    if (!directory && is_bundle_with_names(folder)) {
-        throw InputError(fmt::format("{} lacks its {}: copy the whole folder", folder.string(), names_file));
+    if (owner != hex_name(mesh) && is_bundle_with_names(folder)) {
+        throw InputError(fmt::format("{} lacks its {}{}: copy the whole folder", folder.string(), names_file,
+                                     owner.empty() ? "" : ", since the one there belongs to mesh " + owner));
     }
-    return directory.value_or(Directory{});
+    return directory;
 }
 
 }  // namespace emberline

@@ -89,6 +89,8 @@ public:
             EXPECT_EQ(counts, counted.insert(given.key).second) << "only a key's first try counts";
             if (counts) {
                 check_verdict(given);
+            } else if (words_of(given.key).lists_zones) {
+                EXPECT_EQ(given.entry.verdict, Verdict::repeat) << "any new member can check the first try";
             }
             for (Witness& node : nodes_) {
                 EXPECT_EQ(node.read(index), given.entry) << "it reads alike at every node, and for ever";
