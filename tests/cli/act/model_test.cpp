@@ -160,7 +160,8 @@ private:
             }
         }
         if (!unit_.topic.once && (unit_.state != unknown_position || is_owed)) {
-            EXPECT_EQ(unit_.state, position_ == 0 ? unknown_position : unit_.moves.back());
+            EXPECT_EQ(unit_.state,
+                      position_ == 0 || unit_.moves.empty() ? unknown_position : unit_.moves.back());
         }
     }
 
