@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <boost/algorithm/string/predicate.hpp>
 #include <iostream>
 #include <nlohmann/json.hpp>
 
@@ -76,6 +77,9 @@ void add_show(Command& command) {
             begin_after(options.range, *options.after);
         }
         options.range.with_record = options.format == "csv";
+        if (options.range.with_record) {
+            await_node(options.node, options.range, output);
+        }
         LogWriter writer{std::cout, output.wants_json() ? "jsonl" : options.format,
                          options.range.with_record ? read_directory(options.node) : Directory{},
                          options.range.with_record ? read_past_zones(options.node) : FormerRoster{}};
@@ -99,6 +103,9 @@ void add_export(Command command) {
     add_stale_flag(command, options.range);
     options.node.add_options_for_stopped_too(command);
     command.on_run([&options](Output& output) {
+        if (!boost::iequals(std::filesystem::path{options.file}.extension().string(), ".logbook")) {
+            await_node(options.node, options.range, output);
+        }
         LogExport file{options.file, output, read_directory(options.node), read_past_zones(options.node)};
         const LogExtent log = file.add_all(options.node, options.range);
         const std::uint64_t count = file.finish();

@@ -78,8 +78,17 @@ void require_whole_roster(const Roster& roster, const Register& known) {
 }  // namespace
 
 void learn(const MeshRecords& records, Register& known) {
+    // Release 2.0.0 enrolled nobody, so any of these may have a unit that an old register never knew.
+    std::set<NodeId> restated;
     for (const Bytes& bytes : std::views::values(records.in_force)) {
-        if (read_order_as<Enrolment>(bytes)) {
+        if (const auto record = read_order_as<UnitRecord>(bytes); record && record->restates) {
+            for (const Amendment& amendment : record->amended) {
+                restated.insert(amendment.label.id);
+            }
+        } else if (const auto enrolment = read_order_as<Enrolment>(bytes)) {
+            if (restated.contains(enrolment->id) && !known.history.readers.contains(enrolment->id)) {
+                known.history.displaced.insert(enrolment->id);
+            }
             note_enrolment(bytes, known.authority, known.roles, known.history);
         }
     }
@@ -126,9 +135,13 @@ std::vector<Bytes> lost_enrolments(const MeshRecords& records, const Register& k
     for (const auto& [id, bytes] : known.history.enrolments) {
         const Enrolment enrolment = read_order_as<Enrolment>(bytes).value();
         const auto seen = known.history.readers.find(id);
+        const UnitGeneration generation = enrolment.incarnation.generation;
+        const bool was_seen = seen != known.history.readers.end() && seen->second == generation;
+        // It may have come on unseen. An id's first unit displaces none, so its zones can await it anyway.
+        const bool is_new_member =
+            generation == 1 && enrolment.label && !enrolment.label->zones.empty() && !roster.lists(id);
         // A spare for a retired id has that generation before it has come on.
-        if (seen != known.history.readers.end() && seen->second == enrolment.incarnation.generation &&
-            !roster.holder(id).is_retired && roster.would_count(enrolment)) {
+        if ((was_seen || is_new_member) && !roster.holder(id).is_retired && roster.would_count(enrolment)) {
             lost.push_back(bytes);
         }
     }

@@ -29,7 +29,7 @@ void learn(const MeshRecords& records, Register& known);
 // The units of `roster` that have zones, and that the mesh has not been seen to list. No zone awaits them.
 [[nodiscard]] std::vector<NodeId> pending_members(const Roster& roster, const Register& known);
 
-// Signed: the enrolments that the mesh once had, which still count, and that it lacks now.
+// Signed: the enrolments that the mesh may have had, which still count, and that it lacks now.
 [[nodiscard]] std::vector<Bytes> lost_enrolments(const MeshRecords& records, const Register& known);
 
 // Signs the records that list every unit of the register and of `roster`, so that one is missed even if it

@@ -3,8 +3,10 @@
 import shutil
 from typing import Any
 
+import pytest
 from live_mesh import PATIENCE_S, LiveMesh, LiveNode, eventually
 from test_cursors import Split
+from test_open_bugs import setting_the_scene
 from test_receipts import second_unit
 from test_roster_changes import Cli
 
@@ -55,6 +57,31 @@ def test_it_says_that_a_revocation_is_lacking(mesh: LiveMesh, cli: Cli) -> None:
     split.part()
     cli("revoke", split.survivors[-1].id, "--data", split.stray.data, "--timeout", 0, code=4)
     assert "LACKS A REVOCATION" in go_on_at(split.console, split, code=4)
+
+
+def test_a_zone_awaits_a_unit_that_was_added_with_no_console(mesh: LiveMesh, cli: Cli) -> None:
+    split = Split(mesh, cli)
+    split.part()
+    (mesh.folder / "added.csv").write_text("id,role,zone\n1,console,\n99,relay,north\n")
+    cli("provision", "added.csv", code=4)
+    split.go_on()
+    assert [receipt["target"] for receipt in split.console.send(b"close", targets="zone:north")["receipts"]] == [99]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the register has not seen that spare come on")
+def test_it_keeps_a_swap_that_was_made_with_no_console(mesh: LiveMesh, cli: Cli) -> None:
+    with setting_the_scene():
+        split = Split(mesh, cli)
+        split.part()
+        old = split.survivors[-1]
+        old.bundle = shutil.copytree(old.bundle, mesh.folder / "old-bundle")
+        cli("provision", "nodes.csv", "--replace", old.id)
+        new = second_unit(mesh, old)
+        new.start()
+        enrolments = eventually(lambda: enrolments_at(split.stray))
+        new.kill()
+        split.go_on()
+    assert enrolments_at(split.console) == enrolments
 
 
 def test_it_keeps_a_swap_whose_new_unit_was_lost_with_the_voters(mesh: LiveMesh, cli: Cli) -> None:

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 from live_mesh import LiveMesh, eventually
+from test_open_bugs import open_bug, setting_the_scene
 from test_roster_changes import MACED, PENDING, Cli, Field, reached
 
 KEY = "9f1c2d3e-aaaa-4bbb-8ccc-000000000001"
@@ -73,6 +74,27 @@ def test_a_restored_register_puts_a_unit_in_its_zone_that_only_a_bundle_has_list
     receipts = field.late_console.send("close", targets="zone:south")["receipts"]
     assert [receipt["target"] for receipt in receipts] == [6, 8]
     assert reached(field.base, "zone:north") == [4, 5]
+
+
+@open_bug("a register learns no id from an amendment")
+def test_a_restored_register_retires_a_unit_that_was_added_and_is_not_on(field: Field) -> None:
+    with setting_the_scene():
+        backup = (field.folder / "mesh.json").read_bytes()
+        field.rows[8] = "gate,new-gate,south"
+        field.change()
+        (field.folder / "mesh.json").write_bytes(backup)
+        field.revoke("--update-register")
+    field.change("--retire", 8)
+
+
+def test_an_export_at_a_console_that_is_catching_up_has_the_names_that_it_missed(field: Field) -> None:
+    field.truck.stop()
+    field.rows[1] = "console,camp,"
+    field.change("--rename")
+    field.base.send("open")
+    field.truck.start()
+    field.cli("log", "export", "log.csv", "--data", field.truck.data)
+    assert list(csv.DictReader((field.mesh.folder / "log.csv").read_text().splitlines()))[-1]["console_name"] == "camp"
 
 
 def test_a_bundle_with_no_names_of_its_own_mesh_is_refused(cli: Cli, tmp_path: Path) -> None:

@@ -134,6 +134,10 @@ nlohmann::json await_catch_up(const NodeTarget& node, Output& output) {
     return status;
 }
 
+bool needs_wait(const LogRange& range) {
+    return (!range.follow || range.tail) && !range.stale && !range.has_awaited_node;
+}
+
 // A part of the log must not pass for the whole.
 void note_what_is_missing(const LogExtent& extent, const LogRange& range, Output& output) {
     if (extent.first > 1 && !range.from) {
@@ -287,6 +291,13 @@ Directory read_directory(const NodeTarget& node) {
     return directory;
 }
 
+void await_node(const NodeTarget& node, LogRange& range, Output& output) {
+    if (!node.bundle() && needs_wait(range)) {
+        std::ignore = await_catch_up(node, output);
+        range.has_awaited_node = true;
+    }
+}
+
 LogExtent read_log(const NodeTarget& node, LogRange range, Output& output, const EntryHandler& on_entry) {
     if (node.bundle()) {
         if (range.follow) {
@@ -294,8 +305,8 @@ LogExtent read_log(const NodeTarget& node, LogRange range, Output& output, const
         }
         return read_saved_log(*open_used_folder(*node.bundle(), node.data()), range, output, on_entry);
     }
-    const nlohmann::json status = (range.follow && !range.tail) || range.stale ? node.ask("GET", "/v1/status")
-                                                                               : await_catch_up(node, output);
+    const nlohmann::json status =
+        needs_wait(range) ? await_catch_up(node, output) : node.ask("GET", "/v1/status");
     LogExtent extent = range.follow ? extent_in(status) : await_saving(node, status);
     require_known_end(range, extent);
     extent.known =

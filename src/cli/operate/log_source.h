@@ -16,6 +16,7 @@ struct LogRange {
     std::optional<std::uint64_t> tail;  // begin with the last so many that match
     std::optional<std::string> target;
     std::optional<std::string> subject;
+    bool has_awaited_node = false;
 };
 
 // How much of the log a node has.
@@ -41,5 +42,8 @@ using EntryHandler = std::function<void(const LogLine& line, LogIndex newest)>;
 // gap or repeat, when its node comes back, and ends if that has another history. Gives what the node had when
 // the reading began.
 LogExtent read_log(const NodeTarget& node, LogRange range, Output& output, const EntryHandler& on_entry);
+
+// Does read_log()'s wait for the node to catch up, so that a roster that is read first is as new as the log.
+void await_node(const NodeTarget& node, LogRange& range, Output& output);
 
 }  // namespace emberline
