@@ -55,6 +55,12 @@ TEST_F(KeptLogbook, AStampsLeadDoesNotMakeItsTimeOfDayLater) {
     EXPECT_EQ(logbook->record_of(ahead).time, record(2).time);
 }
 
+TEST_F(KeptLogbook, TakesARetryOfWhichItHasNoReceipts) {
+    logbook->note(
+        CommandUpdate{.index = 2, .receipts = {{NodeId{7}, ReceiptState::done}}, .is_repeat = true});
+    EXPECT_THAT(record(2).receipts, HasSubstr(R"("state":"done")"));
+}
+
 TEST_F(KeptLogbook, ALateRetryOnlyAddsToTheReceipts) {
     using enum ReceiptState;
     logbook->note(CommandUpdate{.index = 2,

@@ -110,7 +110,11 @@ CommandUpdate Logbook::with_recorded_receipts(CommandUpdate progress) const {
     if (!progress.is_repeat) {
         return progress;
     }
-    for (const auto& told : nlohmann::json::parse(receipts_at(progress.index.value()), nullptr, false)) {
+    const auto recorded = nlohmann::json::parse(receipts_at(progress.index.value()), nullptr, false);
+    if (!recorded.is_array()) {  // as if another console gave the first try
+        return progress;
+    }
+    for (const auto& told : recorded) {
         const auto receipt =
             std::ranges::find(progress.receipts, told.at("target").get<NodeId>(), &Receipt::target);
         const auto state = static_cast<ReceiptState>(
