@@ -203,6 +203,19 @@ std::optional<fs::path> keep_other_data(const fs::path& data, const NodeConfig& 
     return kept;
 }
 
+std::vector<fs::path> kept_data_folders(const fs::path& data) {
+    std::vector<fs::path> folders;
+    std::error_code none;
+    for (const fs::path& folder : fs::directory_iterator{data.parent_path(), none}) {
+        const bool may_be = folder.string().starts_with(data.string() + "-") && is_directory(folder);
+        if (const std::optional<Seal> seal = may_be ? read_seal_copy(folder) : std::nullopt;
+            seal && folder == kept_folder(data, {.id = seal->node, .mesh = seal->mesh})) {
+            folders.push_back(folder);
+        }
+    }
+    return folders;
+}
+
 std::optional<fs::path> keep_other_bundle(const fs::path& source, const fs::path& folder) {
     const NodeConfig next = read_bundle(source).config;
     const std::optional<NodeConfig> before = config_in(folder);

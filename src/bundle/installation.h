@@ -22,5 +22,7 @@ std::optional<std::filesystem::path> keep_other_bundle(const std::filesystem::pa
 // point.
 std::optional<std::filesystem::path> keep_other_data(const std::filesystem::path& data,
                                                      const NodeConfig& owner);
+// Those that keep_other_data() has made, and nobody has moved since.
+[[nodiscard]] std::vector<std::filesystem::path> kept_data_folders(const std::filesystem::path& data);
 
 }  // namespace emberline

@@ -157,7 +157,6 @@ bool attempt(const std::function<void()>& work, std::string& trouble) {
                     [&](std::string_view words) { output.note(printable(words)); }};
     CursorFile file{options.cursor, disk};
     ToldAnswers answers{.open = {options.cursor.string() + ".open", disk}};
-    std::string last_event;
     WallTime next_visit = WallClock::now();
     for (std::string told;; std::this_thread::sleep_for(reconnect_interval)) {
         std::string trouble;
@@ -169,7 +168,7 @@ bool attempt(const std::function<void()>& work, std::string& trouble) {
                 told.clear();
                 announce(plan, from, output);
             };
-            attempt([&] { BridgeSession{plan, file, answers, last_event, on_ready}.run(); }, trouble);
+            attempt([&] { BridgeSession{plan, file, answers, on_ready}.run(); }, trouble);
             if (std::string same; !was_ready && plan.takes_commands) {
                 attempt([&] { require_own_client_ids(broker, plan.topics); }, same);
             }

@@ -84,6 +84,10 @@ ExitCode run_install(const InstallOptions& options, Output& output) {
     require_whole_bundle(options.source);
     const auto data = weakly_canonical((absolute(options.folder) / ".." / "data").lexically_normal());
     const std::optional<NodeConfig> predecessor = require_no_lost_entries(options, data, output);
+    // An earlier successor of the same mesh may have been installed here.
+    for (const std::filesystem::path& earlier : kept_data_folders(data)) {
+        require_no_lost_entries(options, earlier, output);
+    }
     const auto kept_data = predecessor ? keep_other_data(data, *predecessor) : std::nullopt;
     const std::optional<std::filesystem::path> kept = keep_other_bundle(options.source, options.folder);
     if (kept) {

@@ -287,7 +287,7 @@ ExitCode revoke(const RevokeOptions& options, Output& output) {
     };
     bool is_through = carry_out();
     // Only the mesh's records tell who has been replaced, and this console may have lacked some.
-    if (is_through && nodes.empty() && !options.new_key) {
+    if (is_through && nodes.empty()) {
         if (!await_records(began, desk, output)) {
             throw CommandFailure(ExitCode::undecided,
                                  "This console may lack the mesh's latest records, so a replaced unit may be "

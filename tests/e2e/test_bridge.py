@@ -212,3 +212,28 @@ def test_the_bridge_publishes_each_event_once(lone_console, broker):
         lone_console.call("POST", "/v1/events", text)
         eventually(lambda: len(client.documents("emberline/1/events")) >= count)
     assert [event["text"] for event in client.documents("emberline/1/events")] == ["smoke", "fire"]
+
+
+@pytest.mark.parametrize("options", [(), ("--commands",)])
+def test_only_the_events_that_a_crashed_broker_has_lost_are_published_again(lone_console, broker, options):
+    def raise_event(text, client):
+        lone_console.call("POST", "/v1/events", text.encode())
+        eventually(lambda: any(event["text"] == text for event in client.documents("emberline/1/events")))
+        return [event["text"] for event in client.documents("emberline/1/events")]
+
+    broker.start()
+    client = broker.client()
+    bridge = start_bridge(lone_console, broker, *options)
+    raise_event("smoke", client)
+    # The cursor that counts a later entry counts the event too.
+    send(lone_console, 1)
+    eventually(lambda: any(cursor["index"] == 1 for cursor in client.documents("emberline/1/cursor")))
+    client.close()
+    for text, ending in (("fire", signal.SIGTERM), ("flood", signal.SIGKILL)):
+        broker.end(ending)
+        broker.start()
+        next_session(bridge)
+        client = broker.client()
+        heard = raise_event(text, client)
+        client.close()
+    assert heard == ["fire", "flood"]

@@ -202,3 +202,30 @@ def test_a_console_that_lags_does_not_call_a_replaced_unit_shut_out(mesh, order)
     lagging.stop()
     lagging.start()
     assert "STILL IN" in order("revoke", lagging, code=4, timeout=1).stderr
+
+
+def test_a_new_key_at_a_console_that_lags_leaves_a_replaced_unit_out(make_mesh, cli):
+    mesh = make_mesh(consoles=2, relays=7)
+    mesh.start()
+    base, lagging = mesh.consoles
+    unit = mesh.relays[-1]
+    lagging.send(b"in touch", wait="delivered")
+    lagging.stop()
+    unit.stop()
+    old = shutil.copytree(unit.bundle, mesh.folder / "old")
+    cli("provision", "nodes.csv", "--replace", unit.id)
+    start_afresh(unit)
+    eventually(lambda: base.call("GET", "/v1/orders").json["enrolments"])
+    for node in (base, *mesh.relays):
+        node.stop()
+    lagging.start()
+    revoke = mesh.spawn("revoke", "--new-key", "--data", lagging.data, "--timeout", PATIENCE_S)
+    eventually(lambda: json.loads((mesh.folder / "bundles/mesh.json").read_text())["orders"]["signed"])
+    for node in (base, *mesh.relays):
+        node.start()
+    assert revoke.wait() == 0
+    assert key_of(lagging) == 2
+    unit.stop()
+    unit.bundle = old
+    start_afresh(unit)
+    eventually(lambda: any("use a later key" in alarm for alarm in unit.status()["alarms"]))

@@ -47,3 +47,22 @@ def test_a_successor_is_not_installed_on_a_unit_with_later_entries_still_undeliv
         "--abandon-mesh", old_mesh)
     refusal = cli("install", f"heirs/{console.id}", "--to", "unit/bundle", code=1).stderr
     assert "ENTRIES 3 TO 3 WOULD BE LOST" in refusal
+
+
+def test_nor_on_one_whose_longer_log_was_set_aside_for_an_earlier_successor(mesh, cli, tmp_path):
+    console, relay = mesh.consoles[0], mesh.relays[0]
+    relay.log(1, console.send(b"heard", wait="delivered")["index"])
+    old_mesh = relay.status()["mesh"]
+    relay.stop()
+    console.send(b"never heard", wait="delivered")
+    console.stop()
+    for name, node in (("first", console), ("second", relay)):
+        cli("successor", "nodes.csv", "--out", name, "--bundle", node.bundle, "--data", node.data,
+            "--abandon-mesh", old_mesh)
+    shutil.copytree(console.bundle, tmp_path / "unit/bundle")
+    shutil.copytree(console.data, tmp_path / "unit/data")
+    cli("install", f"first/{console.id}", "--to", "unit/bundle")
+    words = ("install", f"second/{console.id}", "--to", "unit/bundle")
+    assert "ENTRIES 2 TO 2 WOULD BE LOST" in cli(*words, code=1).stderr
+    (tmp_path / f"unit/data-{old_mesh}-{console.id}").rename(tmp_path / "unit/data-given-up")
+    cli(*words)

@@ -48,7 +48,7 @@ nlohmann::ordered_json timeless(nlohmann::ordered_json entry) {
 
 }  // namespace
 
-BridgeSession::BridgeSession(BridgePlan plan, CursorFile& file, ToldAnswers& told, std::string& last_event,
+BridgeSession::BridgeSession(BridgePlan plan, CursorFile& file, ToldAnswers& told,
                              std::function<void(LogIndex)> on_ready)
     : plan_(std::move(plan)),
       file_(file),
@@ -60,7 +60,7 @@ BridgeSession::BridgeSession(BridgePlan plan, CursorFile& file, ToldAnswers& tol
              .on_connected = [this](bool /*resumed*/) { on_connected(); },
              .on_message = [this](const MqttClient::Message& message) { on_cursor(message.payload); }}),
       answers_(plan_, mqtt_, told),
-      events_(plan_, mqtt_, last_event) {
+      events_(plan_, mqtt_) {
     if (plan_.takes_commands) {
         inbox_.emplace(
             loop_, plan_, file_,
@@ -87,6 +87,7 @@ void BridgeSession::run() {
         cursor.refusals = retained_->mark->refusals;
     }
     file_.save(cursor);
+    events_.resume_after(retained_ ? retained_->event : "");
     acknowledged_ = cursor.taken;
     published_ = acknowledged_.index;
     from_ = published_ + 1;
@@ -147,7 +148,7 @@ void BridgeSession::on_connected() {
     if (inbox_) {
         const Mark held = retained_ ? retained_->mark.value_or(Mark{}) : Mark{};
         answers_.start(loop_, held, end_with);
-        inbox_->start(held, acknowledged_);
+        inbox_->start(held, present_cursor());
     }
     save_cursor();
     read_log();
@@ -259,6 +260,11 @@ void BridgeSession::watch_node() {
     });
 }
 
+// Unless an inbox renews the mark, it stays, for the commands that wait for another bridge.
+RetainedCursor BridgeSession::present_cursor() const {
+    return {plan_.topics.mesh, acknowledged_, retained_ ? retained_->mark : std::nullopt, events_.taken()};
+}
+
 void BridgeSession::save_cursor() {
     if (unheard_saves_ && ++*unheard_saves_ > unheard_saves_max) {
         throw CommandFailure(ExitCode::negative, fmt::format("the broker does not let this client read {}",
@@ -268,10 +274,9 @@ void BridgeSession::save_cursor() {
     own.taken = acknowledged_;
     file_.save(own);
     if (inbox_) {
-        inbox_->tick(acknowledged_, answers_.retell_from());
-    } else if (!retained_ || retained_->taken != acknowledged_) {
-        // The mark stays, for the commands that wait for another bridge.
-        retained_ = RetainedCursor{own.mesh, own.taken, retained_ ? retained_->mark : std::nullopt};
+        inbox_->tick(present_cursor(), answers_.retell_from());
+    } else if (retained_ != present_cursor()) {
+        retained_ = present_cursor();
         // That bridge's session gets cursors in its queue for commands. Only the first shows a refusal.
         if (std::exchange(has_sent_cursor_, true)) {
             mqtt_.retain_unqueued(plan_.topics["cursor"], to_text(*retained_));

@@ -12,7 +12,7 @@ namespace emberline {
 // starts from the cursor; so no state needs mending.
 class BridgeSession {
 public:
-    BridgeSession(BridgePlan plan, CursorFile& file, ToldAnswers& told, std::string& last_event,
+    BridgeSession(BridgePlan plan, CursorFile& file, ToldAnswers& told,
                   std::function<void(LogIndex from)> on_ready);
     // Ends only by throwing: a CommandFailure that is `unreachable` if a later session may do better.
     void run();
@@ -30,6 +30,7 @@ private:
     void read_log();
     void publish_entry(std::string_view line);
     void watch_node();
+    [[nodiscard]] RetainedCursor present_cursor() const;
     void save_cursor();
 
     BridgePlan plan_;

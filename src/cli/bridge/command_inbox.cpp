@@ -32,7 +32,7 @@ CommandInbox::Moment CommandInbox::now() const {
     return {.boot_ms = boot_time_ms(), .taken = taken_};
 }
 
-void CommandInbox::start(const Mark& held, const Bookmark& published) {
+void CommandInbox::start(const Mark& held, const RetainedCursor& published) {
     mark_ = {.boot = this_boot(), .refusals = held.refusals, .retell_from = held.retell_from};
     published_ = published;
     is_suspect_ = held.refusals != file_.cursor().value().refusals;
@@ -68,7 +68,7 @@ void CommandInbox::take_command(const MqttClient::Message& message) {
     handlers_.on_answer(answer);
 }
 
-void CommandInbox::tick(const Bookmark& published, Ticket retell_from) {
+void CommandInbox::tick(const RetainedCursor& published, Ticket retell_from) {
     published_ = published;
     mark_.retell_from = retell_from;
     if (!last_) {
@@ -79,8 +79,8 @@ void CommandInbox::tick(const Bookmark& published, Ticket retell_from) {
     if (is_lost && notice_flood()) {
         return;
     }
-    if (is_lost || taken_ != last_->moment.taken || published != last_->cursor.taken ||
-        retell_from != last_->cursor.mark.value().retell_from) {
+    if (is_lost || taken_ != last_->moment.taken || published.taken != last_->cursor.taken ||
+        published.event != last_->cursor.event || retell_from != last_->cursor.mark.value().retell_from) {
         send_mark();
     } else if (on_their_way_.empty()) {
         probe();
@@ -95,7 +95,8 @@ void CommandInbox::send_mark() {
     if (!is_suspect_) {
         mark_.refusals = file_.cursor().value().refusals;
     }
-    last_ = on_their_way_.emplace_back(SentMark{{plan_.topics.mesh, published_, mark_}, moment});
+    published_.mark = mark_;
+    last_ = on_their_way_.emplace_back(SentMark{published_, moment});
     mqtt_.publish(plan_.topics["cursor"], to_text(last_->cursor), Retain::yes);
 }
 

@@ -24,9 +24,9 @@ public:
     CommandInbox(boost::asio::io_context& loop, const BridgePlan& plan, CursorFile& file, Handlers handlers);
 
     // `held` must have been read since this object was made, and the file saved.
-    void start(const Mark& held, const Bookmark& published);
+    void start(const Mark& held, const RetainedCursor& published);
     // Once a second, with the cursor to retain.
-    void tick(const Bookmark& published, Ticket retell_from);
+    void tick(const RetainedCursor& published, Ticket retell_from);
 
 private:
     struct Moment {
@@ -51,7 +51,7 @@ private:
     const BridgePlan& plan_;
     CursorFile& file_;
     Handlers handlers_;
-    Bookmark published_;
+    RetainedCursor published_;
     Mark mark_;                        // the next to send
     std::optional<WallTime> drained_;  // when the broker last held no command, as far as is known
     std::optional<SentMark> last_;

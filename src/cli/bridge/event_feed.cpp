@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/operate/node_target.h"
+#include "daemon/http/url.h"
 
 namespace emberline {
 
@@ -13,7 +14,7 @@ void EventFeed::poll(boost::asio::io_context& loop) {
     }
     start_call(
         loop, plan_.node,
-        {.target = "/v1/events" + (published_.empty() ? "" : "?after=" + published_),
+        {.target = "/v1/events" + (published_.empty() ? "" : "?after=" + url_encoded(published_)),
          .patience = answer_patience},
         [this](const ApiReply& reply) { may_ask_ = !reply.is_refusal("not_a_console"); },
         [this](std::string_view line) {

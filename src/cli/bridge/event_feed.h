@@ -7,10 +7,11 @@ namespace emberline {
 
 class EventFeed {
 public:
-    // `taken` is the cursor of the last event that the broker took. It outlasts a session.
-    EventFeed(const BridgePlan& plan, MqttClient& mqtt, std::string& taken)
-        : plan_(plan), mqtt_(mqtt), taken_(taken), published_(taken) {}
+    EventFeed(const BridgePlan& plan, MqttClient& mqtt) : plan_(plan), mqtt_(mqtt) {}
 
+    // The cursor of the last event that the broker took. Empty before the first.
+    [[nodiscard]] const std::string& taken() const { return taken_; }
+    void resume_after(const std::string& taken) { published_ = taken_ = taken; }
     void poll(boost::asio::io_context& loop);
 
 private:
@@ -18,7 +19,7 @@ private:
 
     const BridgePlan& plan_;
     MqttClient& mqtt_;
-    std::string& taken_;
+    std::string taken_;
     std::string published_;
     bool may_ask_ = true;
 };

@@ -13,6 +13,9 @@ std::string to_text(const RetainedCursor& cursor) {
                             {"refusals", mark->refusals},
                             {"retell_from", mark->retell_from}};
     }
+    if (!cursor.event.empty()) {
+        document["event"] = cursor.event;
+    }
     return document.dump();
 }
 
@@ -20,7 +23,8 @@ std::optional<RetainedCursor> parse_retained_cursor(const std::string& text) {
     try {
         const auto document = nlohmann::json::parse(text);
         RetainedCursor cursor{.mesh = document.at("mesh"),
-                              .taken = {document.at("index"), document.value("hash", "")}};
+                              .taken = {document.at("index"), document.value("hash", "")},
+                              .event = document.value("event", "")};
         if (const auto mark = document.find("mark"); mark != document.end()) {
             cursor.mark = Mark{.boot = mark->at("boot"),
                                .sent_ms = mark->at("sent_ms"),

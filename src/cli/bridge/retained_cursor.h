@@ -22,6 +22,7 @@ struct RetainedCursor {
     std::string mesh;
     Bookmark taken;
     std::optional<Mark> mark;  // of the last bridge that took commands
+    std::string event;         // the cursor of the last that the broker took
     bool operator==(const RetainedCursor&) const = default;
 };
 
