@@ -39,8 +39,8 @@ public:
     Store(const Store&) = delete;
     Store& operator=(const Store&) = delete;
 
-    // Nothing has ever been saved here.
-    [[nodiscard]] bool is_blank() const { return seal_.commits == 0 && damage_.empty(); }
+    // Nothing has ever been saved here. A folder's first commit is an empty one, and a kill may follow it.
+    [[nodiscard]] bool is_blank() const { return seal_.commits <= 1 && records_.empty() && damage_.empty(); }
     // What was wrong with the folder when it was opened, in words; empty if nothing was.
     [[nodiscard]] const std::string& damage() const { return damage_; }
     // Someone has removed or replaced the files since they were opened. No write succeeds after that.
