@@ -242,8 +242,8 @@ void describe_node(const NodeFacts& facts, NodeStatus& status) {
     if (facts.health.evidence) {
         status.evidence_age = Pace{facts.config.radio}.real(facts.now - *facts.health.evidence);
     }
-    if (facts.health.voters_evidence) {
-        status.voters_age = Pace{facts.config.radio}.real(facts.now - *facts.health.voters_evidence);
+    if (order.voters_lived && facts.health.evidence) {
+        status.voters_age = Pace{facts.config.radio}.real(facts.now - *order.voters_lived);
     }
     status.caught_up = facts.health.caught_up;
     status.twins = facts.health.twins;

@@ -95,12 +95,25 @@ RosterChanged change_roster(const OrderDeskOptions& options, const Roster& roste
     if (!restore_enrolments(desk, output)) {
         give_up("The mesh lacks units that it once had.");
     }
-    const RegisterLock lock{options.folder};
-    const MeshRecords after = desk.records();
-    Register known = lock.read();
-    desk.inform(known, after);
-    lock.write(known);
-    return changes_after(before.orders.size(), after);
+    RosterChanged changed;
+    {
+        const RegisterLock lock{options.folder};
+        const MeshRecords after = desk.records();
+        Register known = lock.read();
+        desk.inform(known, after);
+        lock.write(known);
+        changed = changes_after(before.orders.size(), after);
+    }
+    const auto is_retired = [&](NodeId voter) {
+        return std::ranges::count(retire, voter) + std::ranges::count(changed.retired, voter) > 0;
+    };
+    const auto have_left = [&] {
+        return std::ranges::none_of(desk.status().at("voters").get<std::vector<NodeId>>(), is_retired);
+    };
+    if (!have_left() && !desk.wait_until(have_left, output)) {
+        give_up("Leave the retired units on: they vote until most of the other voters answer.");
+    }
+    return changed;
 }
 
 std::string restore_roster(OrderDesk& desk, Output& output) {

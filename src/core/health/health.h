@@ -3,7 +3,6 @@
 #include "core/health/catch_up.h"
 #include "core/health/contact.h"
 #include "core/health/pacemaker.h"
-#include "core/health/voter_evidence.h"
 #include "core/service/roster/duplicate_ids.h"
 #include "core/transport/transport.h"
 
@@ -13,8 +12,6 @@ struct HealthReport {
     bool caught_up = false;
     // The last moment at which the order is known to have worked, with this node in step. Nothing until then.
     std::optional<Instant> evidence;
-    // When all the voters that are not missing are known to have lived.
-    std::optional<Instant> voters_evidence;
     Contact::Finding contact = Contact::Finding::good;
     Instant contact_good_at;
     std::optional<Instant> applicant_since;  // while this console waits for admission
@@ -72,7 +69,6 @@ private:
     Pacemaker pacemaker_;
     Contact contact_;
     DuplicateIds twins_;
-    VoterEvidence voters_;
     std::function<void(ByteView)> watcher_;
 
     std::optional<Instant> twin_sought_at_;

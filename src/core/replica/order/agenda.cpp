@@ -35,13 +35,16 @@ std::vector<Seating> first_seating(const ViewChangeState& view_change) {
     return seated;
 }
 
-VoterSet barred_voter_indexes(const ViewChangeState& view_change) {
-    VoterSet barred = gone_voter_indexes(view_change);
-    for (const NodeId node : view_change.barred().nodes) {
-        const std::optional<VoterIndex> voter_index = view_change.view().voter_index_of(node);
-        barred |= voter_index ? bit(*voter_index) : 0;
+// A seat that is given up must leave a majority that runs, so the voters that stay show that first.
+bool have_the_rest_answered(const ViewChangeState& view_change, VoterSet barred) {
+    const View& view = view_change.view();
+    const VoterSet called = view_change.call().voter_indexes & ~barred;
+    int answers = 0;
+    for (const auto& [node, offer] : view_change.offers()) {
+        const std::optional<VoterIndex> voter_index = view.voter_index_of(node);
+        answers += voter_index && (called & bit(*voter_index)) != 0 && view_change.is_fresh(offer) ? 1 : 0;
     }
-    return barred;
+    return 2 * answers > std::ssize(view.voters) - std::popcount(barred);
 }
 
 SourceSet barred_source_indexes(const ViewChangeState& view_change) {
@@ -79,6 +82,8 @@ std::vector<Seating> next_seating(const ViewChangeState& view_change) {
     std::erase_if(spare, [&](const auto& offer) { return !view_change.is_fresh(offer.second); });
     const VoterSet silent = silent_voter_indexes(view_change);
     const VoterSet barred = barred_voter_indexes(view_change);
+    const bool removes_seats = barred != 0 && (view_change.barred().removes_seats || view_change.go_on() ||
+                                               have_the_rest_answered(view_change, barred));
     std::size_t seats = view.voters.size();
     auto next_spare = spare.begin();
     std::vector<Seating> seated;
@@ -88,8 +93,7 @@ std::vector<Seating> next_seating(const ViewChangeState& view_change) {
             next_spare != spare.end()) {
             seated.push_back({voter_index, {next_spare->first, next_spare->second.boot}});
             ++next_spare;
-        } else if ((barred & bit(voter_index)) != 0 &&
-                   (view_change.barred().removes_seats || view_change.go_on()) && seats > 1) {
+        } else if ((barred & bit(voter_index)) != 0 && removes_seats && seats > 1) {
             seated.push_back({voter_index, {}});
             --seats;
         } else if (promise != view_change.promises().end() && promise->second.memory != Memory::named) {
@@ -129,6 +133,15 @@ VoterSet silent_voter_indexes(const ViewChangeState& view_change) {
         }
     }
     return silent;
+}
+
+VoterSet barred_voter_indexes(const ViewChangeState& view_change) {
+    VoterSet barred = gone_voter_indexes(view_change);
+    for (const NodeId node : view_change.barred().nodes) {
+        const std::optional<VoterIndex> voter_index = view_change.view().voter_index_of(node);
+        barred |= voter_index ? bit(*voter_index) : 0;
+    }
+    return barred;
 }
 
 std::size_t open_seats(const ViewChangeState& view_change) {

@@ -9,6 +9,8 @@ namespace emberline::ordering {
 [[nodiscard]] int spare_voters(const ViewChangeState& view_change, Member self, VoterSet lost);
 // The called voters that have given no sign of life.
 [[nodiscard]] VoterSet silent_voter_indexes(const ViewChangeState& view_change);
+// The voters that must leave: the revoked, the retired, and those that an order to go on gives up.
+[[nodiscard]] VoterSet barred_voter_indexes(const ViewChangeState& view_change);
 // How many voter indexes are silent, barred or empty.
 [[nodiscard]] std::size_t open_seats(const ViewChangeState& view_change);
 // The source indexes whose console has asked for a source index in another boot, and has not been outbid.

@@ -6,11 +6,11 @@
 
 namespace emberline {
 
-// Revoked nodes, which the next view leaves out. Nodes may differ on this for a while: it only steers what
-// they propose.
+// Revoked and retired nodes, which the next view leaves out. Nodes may differ on this for a while: it only
+// steers what they propose.
 struct Barred {
     std::set<NodeId> nodes;
-    bool removes_seats = false;       // volunteers have had their time, so a seat goes even without one
+    bool removes_seats = false;       // a change of key waits for them, so their seats go whoever is left
     std::set<NodeId> added_consoles;  // the same orders name these, and no bundle lists them
     bool operator==(const Barred&) const = default;
 };

@@ -2,12 +2,9 @@
 
 #include "core/replica/order/agenda.h"
 #include "core/replica/order/pulse.h"
+#include "core/replica/order/seats.h"
 
 namespace emberline::ordering {
-
-namespace {
-constexpr Duration call_time = std::chrono::seconds{5};
-}
 
 ConsoleRole::ConsoleRole(const Common& common, OrderQueue& queue, const Saved& saved, Instant now)
     : common_(common), queue_(queue), applicant_(common, saved, now), recovery_reporter_(common) {}
@@ -36,10 +33,12 @@ void ConsoleRole::start_view(Instant now) {
     recovery_reporter_.start_view();
     view_ = view.number;
     call_ends_.reset();
+    offer_heeded_until_.reset();
 }
 
 void ConsoleRole::step(Timers& timers, Stamp mesh_time, std::vector<Message>& released) {
     disk_.update(timers, common_.view().source_count() > 1 || !source_);
+    follow_own_offer(timers);
     if (source_) {
         has_called_voters_ = false;
         applicant_.defend(timers);
@@ -72,11 +71,33 @@ void ConsoleRole::deny_absence(Stamp mesh_time) {
     }
 }
 
+// An offer cannot be taken back, and a plan that heeds it may be on its way for a while after it has lapsed.
+void ConsoleRole::follow_own_offer(Timers& timers) {
+    const ViewChangeState& view_change = common_.view_change;
+    if (const auto offer = view_change.offers().find(common_.self.node);
+        offer != view_change.offers().end() && view_change.is_fresh(offer->second)) {
+        offer_heeded_until_ = timers.now() + 2 * call_time(common_.stretch());
+        if (signed_off_) {
+            timers.wake_at(timers.now() + call_time(common_.stretch()));
+        }
+    } else if (signed_off_ && offer_heeded_until_ && timers.reached(*offer_heeded_until_)) {
+        offer_heeded_until_.reset();
+    }
+}
+
+bool ConsoleRole::may_yet_be_seated() const {
+    const std::optional<Proposal>& proposal = common_.view_change.proposal();
+    const auto is_own = [&](const Seating& seating) { return seating.member.node == common_.self.node; };
+    return !common_.view().voter_index_of(common_.self.node) &&
+           (offer_heeded_until_ ||
+            (proposal && std::ranges::any_of(proposal->decision.change.seated, is_own)));
+}
+
 // Whether it may be switched off depends on which other voters run, and an idle mesh is slow to tell.
 bool ConsoleRole::must_call_voters() const {
     const View& view = common_.view();
     return !has_called_voters_ && view.number > 0 && view.voters.size() > 1 &&
-           view.voters.size() < voters_max && view.voter_index_of(common_.self.node);
+           view.voter_index_of(common_.self.node);
 }
 
 void ConsoleRole::call_voters(Timers& timers) {
@@ -86,10 +107,10 @@ void ConsoleRole::call_voters(Timers& timers) {
     ViewChangeState& view_change = common_.view_change;
     if (!call_ends_) {
         const View& view = common_.view();
-        call_ends_ = timers.now() + call_time + 2 * common_.stretch();
-        view_change.post(Call{view_change.call().number + 1,
-                              static_cast<VoterSet>((bit(view.voters.size()) - 1) &
-                                                    ~bit(view.voter_index_of(common_.self.node).value()))});
+        call_ends_ = timers.now() + call_time(common_.stretch());
+        view_change.post(Call{
+            view_change.call().number + 1,
+            static_cast<VoterSet>(view.all_voters() & ~bit(view.voter_index_of(common_.self.node).value()))});
     }
     if (silent_voter_indexes(view_change) == 0 || timers.reached(*call_ends_)) {
         has_called_voters_ = true;
@@ -150,8 +171,9 @@ void ConsoleRole::stamp_one(Instant now, Stamp mesh_time) {
 
 SourceState ConsoleRole::admission() const {
     if (signed_off_) {
-        return source_ || applicant_.may_yet_be_admitted() || must_call_voters() ? SourceState::signing_off
-                                                                                 : SourceState::signed_off;
+        return source_ || applicant_.may_yet_be_admitted() || may_yet_be_seated() || must_call_voters()
+                   ? SourceState::signing_off
+                   : SourceState::signed_off;
     }
     return source_ ? SourceState::admitted : SourceState::asking;
 }

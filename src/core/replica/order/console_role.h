@@ -38,6 +38,7 @@ public:
         }
     }
 
+    [[nodiscard]] bool has_signed_off() const { return signed_off_; }
     [[nodiscard]] bool is_source() const { return source_.has_value(); }
     [[nodiscard]] SourceState admission() const;
     [[nodiscard]] bool has_live_rival() const { return applicant_.has_live_rival(); }
@@ -59,6 +60,8 @@ private:
     [[nodiscard]] ClockAnnouncement take_announcement();
     void announce_step();
     void deny_absence(Stamp mesh_time);
+    void follow_own_offer(Timers& timers);
+    [[nodiscard]] bool may_yet_be_seated() const;
     [[nodiscard]] bool must_call_voters() const;
     void call_voters(Timers& timers);
 
@@ -71,6 +74,7 @@ private:
     std::optional<OwnSource> source_;
     ViewNumber view_ = 0;
     std::optional<Instant> call_ends_;
+    std::optional<Instant> offer_heeded_until_;
     bool has_called_voters_ = false;  // since it signed off
     bool signed_off_ = false;
 };

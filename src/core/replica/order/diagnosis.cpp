@@ -134,9 +134,13 @@ void Diagnosis::count_voters(Instant now, VoterSet awaited, OrderStatus& status)
     const View& view = common_.view();
     const ViewChangeState& view_change = common_.view_change;
     Timers timers{now};
-    VoterSet lost =
-        awaited | (common_.voter_watch.lost(timers, common_.timeline.watermarks()) & unanswered(now));
-    status.voters_to_spare = spare_voters(view_change, common_.self, lost);
+    const VoterSet suspected =
+        common_.voter_watch.lost(timers, common_.timeline.watermarks()) | seats_.missing(now);
+    VoterSet lost = awaited | (suspected & unanswered(now));
+    // A voter that nothing is known of is none to spare, but no proof that the quorum is lost either.
+    status.voters_to_spare = std::min(
+        spare_voters(view_change, common_.self, lost),
+        std::max(spare_voters(view_change, common_.self, lost | (seats_.unknown() & unanswered(now))), 0));
     if (status.pause == Pause::changing_view && status.voters_to_spare < 0) {
         status.pause = Pause::voters;
     }
@@ -152,15 +156,11 @@ void Diagnosis::count_voters(Instant now, VoterSet awaited, OrderStatus& status)
     if (status.pause != Pause::sources) {
         status.waiting_for = voters_in(view, awaited);
     }
-    // A console that is no source has signed off or gone, and may be switched off at any moment.
-    const std::set<NodeId> consoles = common_.consoles();
-    const VoterSet staying =
-        ~lost & ~silent_voter_indexes(view_change) & voters_where(view, [&](VoterIndex voter_index) {
-            const NodeId node = view.voters[voter_index].node;
-            return node != common_.self.node && (!consoles.contains(node) || view.source_index_of(node));
-        });
-    status.is_vote_needed = view.voter_index_of(common_.self.node) && view.voters.size() > 1 &&
-                            std::cmp_less(std::popcount(staying), view.majority());
+    const std::optional<VoterIndex> own = view.voter_index_of(common_.self.node);
+    status.is_vote_needed =
+        own && view.voters.size() > 1 &&
+        std::cmp_less(std::popcount(seats_.staying() & ~lost & ~bit(*own)), view.majority());
+    status.voters_lived = seats_.oldest_sign(lost);
     if (view.number > 0) {
         status.voters_lost = voters_in(view, lost);
     }

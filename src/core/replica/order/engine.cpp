@@ -63,10 +63,11 @@ Engine::Engine(const OrderContext& context, const Recovered& recovered, Instant 
               context.config.credentials,
               context.config.caps},
       silence_(common_),
+      seats_(common_, now),
       volunteer_(common_, context.config.role, context.seed),
       mover_(common_, context.config, Random{context.seed}.split()),
       announcer_(common_, context.config.role),
-      diagnosis_(common_, now),
+      diagnosis_(common_, seats_, now),
       salvage_(context.config.id, context.writes, recovered.records, context.gossip_store, context.log, now),
       split_watch_(context.gossip_store),
       deadline_(now),
@@ -122,6 +123,7 @@ void Engine::start_view(Instant now, Stamp void_after) {
         lag_watch_.allow_for_cold_radio(now);
     }
     voter_watch_.start_view(view_change_.view(), view, left_out_of(view_change_, view));
+    seats_.start_view(now, mesh_time_, view);
     mover_.start_view(now, view);
     volunteer_.start_view(now, view);
     view_change_.start_view(view);
@@ -136,13 +138,15 @@ void Engine::start_view(Instant now, Stamp void_after) {
     }
 }
 
-// A stand-in is seated in the middle of a view, which names no boot of its.
+// In the middle of a view this seats a stand-in, of which the view names no boot, or seats a voter anew whose
+// log has given up its past. That one stays bound by what it has said.
 void Engine::seat_voter() {
     const View& view = timeline_.view();
     if (const std::optional<VoterIndex> voter_index = view_change_.voter_index_of(common_.self.node)) {
-        voter_ = std::make_unique<Voter>(
-            common_, lag_watch_, silence_, *voter_index, memory_of(view.voters[*voter_index].boot),
-            saved_.vote.view == view.number ? saved_.vote : Vote{.view = view.number});
+        const Vote& vote = voter_ ? voter_->vote() : saved_.vote;
+        voter_ = std::make_unique<Voter>(common_, lag_watch_, silence_, *voter_index,
+                                         memory_of(view.voters[*voter_index].boot),
+                                         vote.view == view.number ? vote : Vote{.view = view.number});
     }
 }
 
@@ -194,7 +198,8 @@ void Engine::run_roles(Instant now) {
         was_failing_ = records_.is_failing();
         console_->step(timers, mesh_time_, released_);
     }
-    if (!voter_ && view_change_.go_on()) {
+    if (voter_ ? voter_->memory() != Memory::blank && common_.log.has_given_up_past()
+               : view_change_.go_on().has_value()) {
         seat_voter();
     }
     if (voter_) {
@@ -206,7 +211,7 @@ void Engine::run_roles(Instant now) {
             release_pool();
         }
     }
-    volunteer_.step(timers);
+    volunteer_.step(timers, console_ && console_->has_signed_off());
     mover_.step(timers);
     deadline_ = timers.next();
 }
@@ -224,6 +229,7 @@ void Engine::run(Instant now) {
             run_roles(now);
         }
     } while (timeline_.has_news() || view_change_.has_news());
+    seats_.update(now, mesh_time_);
     diagnosis_.update(now);
 }
 

@@ -55,6 +55,7 @@ private:
     Siting siting_;
     Common common_;
     Silence silence_;
+    Seats seats_;
     Volunteer volunteer_;
     Mover mover_;
     Announcer announcer_;

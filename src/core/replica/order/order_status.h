@@ -51,10 +51,11 @@ struct OrderStatus {
     SourceState admission = SourceState::not_a_console;
 
     std::vector<NodeId> voters_lost;
-    std::vector<NodeId> voters_wiped;  // those of them that answer, but have lost their disks
-    std::uint64_t go_on_serial = 0;    // of the order to go on that stands in this view
-    int voters_to_spare = 0;           // how many more may be lost; below zero there is no quorum
-    bool is_vote_needed = false;       // without this node, the voters that should stay on are no majority
+    std::vector<NodeId> voters_wiped;     // those of them that answer, but have lost their disks
+    std::uint64_t go_on_serial = 0;       // of the order to go on that stands in this view
+    int voters_to_spare = 0;              // how many more may be lost; below zero there is no quorum
+    bool is_vote_needed = false;          // without this node, the voters that should stay on are no majority
+    std::optional<Instant> voters_lived;  // the oldest evidence that `voters_to_spare` rests on
     std::vector<Alarm> alarms;
 };
 

@@ -14,11 +14,29 @@ constexpr int answer_stretches = 4;
 // A voter that answers but stays behind must not cause a stream of calls.
 constexpr Duration call_gap = 30s;
 constexpr Duration call_gap_amid_losses = 5s;
+// Volunteers get this long to take the seat of a retired voter.
+constexpr Duration volunteers_awaited = 15s;
+constexpr Duration staying_recalled_after = 60s;
 
 }  // namespace
 
+// With their answers, the next view can do without the seats of the barred.
+void RollCall::call_those_that_stay(Timers& timers, Duration turn) {
+    ViewChangeState& view_change = common_.view_change;
+    const VoterSet barred = barred_voter_indexes(view_change);
+    const VoterSet rest = common_.view().all_voters() & ~barred;
+    const Duration wait =
+        view_change.call().voter_indexes == rest ? staying_recalled_after : volunteers_awaited;
+    if (seat_barred_.lasted(timers, barred != 0 && rest != 0 && !is_change_due(view_change),
+                            wait + turn + answer_stretches * common_.stretch())) {
+        seat_barred_.reset();
+        view_change.post(Call{view_change.call().number + 1, rest});
+    }
+}
+
 void RollCall::step(Timers& timers, Duration turn, VoterSet unheard) {
     ViewChangeState& view_change = common_.view_change;
+    call_those_that_stay(timers, turn);
     if (std::exchange(call_seen_, view_change.call().number) != view_change.call().number) {
         call_standing_.reset();
     }

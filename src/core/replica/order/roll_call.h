@@ -17,11 +17,14 @@ public:
     [[nodiscard]] bool is_over() const { return is_over_; }
 
 private:
+    void call_those_that_stay(Timers& timers, Duration turn);
+
     const Common& common_;
     std::uint64_t call_seen_ = 0;
     bool is_over_ = true;
     ConditionTimer voters_lost_;
     ConditionTimer call_standing_;
+    ConditionTimer seat_barred_;
 };
 
 }  // namespace emberline::ordering

@@ -89,6 +89,7 @@ struct View {
     [[nodiscard]] std::optional<SourceIndex> source_index_of(NodeId console) const;
     [[nodiscard]] std::optional<VoterIndex> voter_index_of(NodeId node) const;
     [[nodiscard]] VoterIndex voter_index_count() const { return static_cast<VoterIndex>(voters.size()); }
+    [[nodiscard]] VoterSet all_voters() const { return static_cast<VoterSet>(bit(voters.size()) - 1); }
     // Only view 0 may have more voters than any later one. They vote in its ballots, and confirm nothing.
     [[nodiscard]] bool has_spare_founders() const { return voters.size() > voters_max; }
     [[nodiscard]] std::size_t majority() const { return voters.size() / 2 + 1; }

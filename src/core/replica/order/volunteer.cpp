@@ -46,7 +46,7 @@ void Volunteer::start_view(Instant now, const View& view) {
     turn_.reset();
 }
 
-void Volunteer::step(Timers& timers) {
+void Volunteer::step(Timers& timers, bool is_leaving) {
     ViewChangeState& view_change = common_.view_change;
     const NodeId self = common_.self.node;
     const std::size_t open = open_seats(view_change);
@@ -55,7 +55,8 @@ void Volunteer::step(Timers& timers) {
         return;
     }
     if (open == 0 || common_.view().number == 0 || common_.view().voter_index_of(self) || common_.has_twin ||
-        view_change.barred().nodes.contains(self) || open <= view_change.ranked_volunteers().size()) {
+        is_leaving || view_change.barred().nodes.contains(self) ||
+        open <= view_change.ranked_volunteers().size()) {
         turn_.reset();
         return;
     }

@@ -14,7 +14,8 @@ public:
 
     // Call it before the notices of the view that has ended are retired.
     void start_view(Instant now, const View& view);
-    void step(Timers& timers);
+    // A node that `is_leaving` may be switched off at any moment, and so takes no seat.
+    void step(Timers& timers, bool is_leaving);
 
 private:
     [[nodiscard]] std::uint64_t drawback() const;  // in doublings

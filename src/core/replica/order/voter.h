@@ -20,6 +20,8 @@ public:
         return unsaid_ && common_.records.is_durable(unsaid_->write);
     }
 
+    [[nodiscard]] Memory memory() const { return memory_; }
+    [[nodiscard]] const Vote& vote() const { return vote_; }
     [[nodiscard]] bool is_frozen() const { return frozen_; }
     [[nodiscard]] int rounds_failed() const { return rounds_.failed(); }
 

@@ -143,15 +143,17 @@ bool Revocation::is_named_by_no_order() const {
 bool Revocation::have_all_left(const Order& order) const {
     const auto has_leaving = [&](const std::vector<NodeId>& members, bool is_own_boot) {
         return std::ranges::any_of(members, [&](NodeId node) {
-            return leaving_.contains(node) && (node != config_.id || !is_own_boot);
+            return (leaving_.contains(node) || barred_.nodes.contains(node)) &&
+                   (node != config_.id || !is_own_boot);
         });
     };
     return !has_leaving(order.membership().source_indexes, order.roles().source) &&
            !has_leaving(order.membership().voter_indexes, order.roles().voter);
 }
 
-// The change of key silences the revoked. If they were still in the view, that would stall the order or take
-// its quorum. And until the next view has made something stable, too few of its voters may have the log.
+// The change of key silences the revoked and the retired. If they were still in the view, that would stall
+// the order or take its quorum. And until the next view has made something stable, too few of its voters may
+// have the log.
 void Revocation::step_key_change(Instant now, Order& order) {
     const Duration waited = now - next_key_since_.value();
     if (!barred_.removes_seats && waited >= volunteers_awaited + 4 * order.stretch()) {

@@ -282,6 +282,8 @@ TEST_F(OrderHistories, NorOnceTheMeshIsOnlyOneViewBehindIt) {
         mesh.order(0).sign_on();
         mesh.run_for(5s);
     }
+    mesh.boot(3);  // one more view seats its new boot
+    mesh.run_for(10s);
     ASSERT_EQ(mesh.status(1).view + 1, burnt.status(1).view);
     EXPECT_FALSE(takes_the_dead_view());
     EXPECT_THAT(mesh.status(1).alarms, Contains(Alarm::views_conflict));

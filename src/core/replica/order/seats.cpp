@@ -1,0 +1,111 @@
+#include "core/replica/order/seats.h"
+
+#include "core/replica/order/agenda.h"
+
+namespace emberline::ordering {
+
+void Seats::Seat::hear(Instant now, Stamp given) {
+    if (!sign || given > sign->given) {
+        sign = Sign{given, now};
+    }
+}
+
+VoterSet Seats::where(const auto& holds) const {
+    VoterSet voter_indexes = 0;
+    for (std::size_t voter_index = 0; voter_index < seats_.size(); ++voter_index) {
+        voter_indexes |= holds(seats_[voter_index]) ? bit(voter_index) : 0;
+    }
+    return voter_indexes;
+}
+
+Instant Seats::time_of(const Sign& sign) const {
+    return std::min(sign.heard, mesh_time_zero_ + sign.given * stamp_tick);
+}
+
+// What became of a voter after an earlier sign, only an earlier boot could have noticed.
+bool Seats::is_known(const Seat& seat) const {
+    return seat.sign && time_of(*seat.sign) >= booted_;
+}
+
+bool Seats::is_missing(const Seat& seat, Instant now) const {
+    return seat.called && now >= *seat.called + call_time(common_.stretch());
+}
+
+void Seats::start_view(Instant now, Stamp mesh_time, const View& view) {
+    const ViewChangeState& ended = common_.view_change;
+    // An answer outlives its boot, so only those of the round that ended the view count.
+    const auto is_among = [&](const auto& answers, NodeId node) {
+        const std::optional<VoterIndex> voter_index = ended.voter_index_of(node);
+        const auto answer = voter_index ? answers.find(*voter_index) : answers.end();
+        return ended.decision() && ended.is_view_frozen() && answer != answers.end() &&
+               answer->second.ballot.round >= ended.latest_round_number();
+    };
+    const std::vector<Seat> before = std::exchange(seats_, {});
+    for (const Member& voter : view.voters) {
+        const auto known = std::ranges::find(before, voter.node, &Seat::node);
+        Seat& seat = seats_.emplace_back(known == before.end() ? Seat{.node = voter.node} : *known);
+        if (is_among(ended.promises(), voter.node) || is_among(ended.acceptances(), voter.node)) {
+            seat.hear(now, mesh_time);
+            seat.called.reset();
+        } else if (const auto offer = ended.offers().find(voter.node); offer != ended.offers().end()) {
+            seat.hear(now, offer->second.made_at);
+        }
+    }
+}
+
+void Seats::update(Instant now, Stamp mesh_time) {
+    const ViewChangeState& view_change = common_.view_change;
+    const auto& held = common_.timeline.watermarks().held;
+    const VoterSet silent = silent_voter_indexes(view_change);
+    mesh_time_zero_ = now - mesh_time * stamp_tick;
+    for (VoterIndex voter_index = 0; voter_index < seats_.size(); ++voter_index) {
+        Seat& seat = seats_[voter_index];
+        if (voter_index < held.size() && held[voter_index] > common_.view().start.through) {
+            seat.hear(now, held[voter_index]);
+        }
+        if (seat.node == common_.self.node && common_.may_vouch()) {
+            seat.hear(now, mesh_time);
+        }
+        if (const auto offer = view_change.offers().find(seat.node); offer != view_change.offers().end()) {
+            seat.hear(now, offer->second.made_at);
+            seat.called.reset();
+        }
+        const bool is_silent = (silent & bit(voter_index)) != 0;
+        if (seat.called &&
+            ((seat.sign && time_of(*seat.sign) > *seat.called) || (!is_silent && !is_missing(seat, now)))) {
+            seat.called.reset();
+        }
+        if (is_silent && !seat.called) {
+            seat.called = now;
+        }
+    }
+}
+
+VoterSet Seats::unknown() const {
+    return where([this](const Seat& seat) { return !is_known(seat); });
+}
+
+VoterSet Seats::missing(Instant now) const {
+    return where([&](const Seat& seat) { return is_missing(seat, now); });
+}
+
+// A console that is no source has signed off or gone, and may be switched off at any moment.
+VoterSet Seats::staying() const {
+    const std::set<NodeId> consoles = common_.consoles();
+    return ~barred_voter_indexes(common_.view_change) & where([&](const Seat& seat) {
+        return is_known(seat) && !seat.called &&
+               (!consoles.contains(seat.node) || common_.view().source_index_of(seat.node));
+    });
+}
+
+std::optional<Instant> Seats::oldest_sign(VoterSet lost) const {
+    std::optional<Instant> oldest;
+    for (std::size_t voter_index = 0; voter_index < seats_.size(); ++voter_index) {
+        if (const Seat& seat = seats_[voter_index]; is_known(seat) && (lost & bit(voter_index)) == 0) {
+            oldest = std::min(oldest.value_or(Instant::max()), time_of(seat.sign.value()));
+        }
+    }
+    return oldest;
+}
+
+}  // namespace emberline::ordering

@@ -1,0 +1,172 @@
+// Small meshes in which every vote counts: units sign off, are retired and die, and the status tells the
+// truth.
+#include "sim/simulated_register.h"
+#include "sim/stories.h"
+
+namespace emberline {
+namespace {
+
+using testing::UnorderedElementsAreArray;
+
+testing::AssertionResult accepts(Mesh& mesh, Duration limit = 60s) {
+    const Mesh::Label label = mesh.submit(node(1), "close gate " + std::to_string(mesh.submitted().size()));
+    if (mesh.run_until([&] { return mesh.submitted().at(label).accepted_at.has_value(); }, limit)) {
+        return testing::AssertionSuccess();
+    }
+    return testing::AssertionFailure() << mesh.status(node(1)).summary;
+}
+
+void switch_off(Mesh& mesh, const std::vector<NodeId>& units) {
+    std::ranges::for_each(units, [&](NodeId unit) { mesh.crash(unit); });
+}
+
+void restart(Mesh& mesh, const std::vector<NodeId>& units) {
+    switch_off(mesh, units);
+    std::ranges::for_each(units, [&](NodeId unit) { mesh.boot(unit); });
+}
+
+// Whether it is then told that it may be switched off.
+bool signs_off(Mesh& mesh, NodeId console) {
+    mesh.call(console, [](Node& unit, Instant now) { unit.sign_off(now); });
+    EXPECT_TRUE(mesh.run_until([&] { return !mesh.status(console).source; }, 60s));
+    return !mesh.status(console).vote_needed;
+}
+
+struct Yard {
+    explicit Yard(std::size_t units) : scenario(field(yard_of(units), 1)) { warm_up(mesh); }
+
+    void carry_orders() {
+        ASSERT_TRUE(office.hand_to(node(1)));
+        ASSERT_TRUE(mesh.run_until([&] { return office.has_taken_effect(node(1)); }, 60s));
+        office.confirm();
+    }
+    void retire(const std::vector<NodeId>& units) {
+        office.retire(units);
+        carry_orders();
+    }
+
+    Scenario scenario;
+    Mesh mesh{scenario};
+    SimulatedRegister office{scenario, mesh};
+};
+
+TEST(SeatStory, AChangeOfKeyWaitsUntilRetiredVotersHaveLeft) {
+    Yard yard{6};
+    yard.retire(nodes(4, 6));
+    yard.office.sign({.new_key = true});
+    yard.carry_orders();
+    EXPECT_THAT(yard.mesh.status(node(1)).voters, UnorderedElementsAreArray(nodes(1, 3)));
+    EXPECT_TRUE(accepts(yard.mesh));
+}
+
+TEST(SeatStory, AfterAPowerCutNobodyWaitsForARetiredUnit) {
+    Yard yard{6};
+    yard.mesh.crash(node(6));
+    yard.retire({node(6)});
+    yard.mesh.run_for(4min);
+    restart(yard.mesh, nodes(1, 5));
+    EXPECT_TRUE(accepts(yard.mesh, 3min));
+}
+
+// The model: the retired lose their seats exactly if most of the others run.
+TEST(SeatStory, RetiredVotersLeaveUnlessTheRestWouldBeNoQuorum) {
+    for (std::size_t units = 2; units <= 6; ++units) {
+        for (std::size_t dead = 0; 2 * dead < units; ++dead) {
+            for (std::size_t kept = dead + 1; kept < units; ++kept) {
+                SCOPED_TRACE(testing::Message()
+                             << units << " units, " << kept << " kept, " << dead << " dead");
+                Yard yard{units};
+                switch_off(yard.mesh, nodes(2, dead + 1));
+                yard.retire(nodes(kept + 1, units));
+                yard.mesh.run_for(45s);
+                EXPECT_EQ(yard.mesh.status(node(1)).voters.size(), 2 * dead < kept ? kept : units);
+                EXPECT_TRUE(accepts(yard.mesh));
+            }
+        }
+    }
+}
+
+// The model: a console may go exactly if most voters run without it.
+TEST(SeatStory, AConsoleThatSignsOffKnowsWhetherItsVoteIsNeededInAMeshOfAnySize) {
+    for (std::size_t units = 3; units <= voters_max; ++units) {
+        for (const std::size_t dead : {(units - 1) / 2 - 1, (units - 1) / 2}) {
+            SCOPED_TRACE(testing::Message() << units << " units, " << dead << " dead");
+            Mesh mesh{field(yard_of(units), 2)};
+            warm_up(mesh);
+            switch_off(mesh, nodes(units - dead + 1, units));
+            EXPECT_EQ(signs_off(mesh, node(2)), 2 * (units - dead - 1) > units);
+        }
+    }
+}
+
+TEST(SeatStory, AConsoleThatMayBeSwitchedOffTakesNoSeat) {
+    for (Duration shift = 0s; shift <= 24s; shift += 1s) {
+        SCOPED_TRACE(to_seconds(shift));
+        Scenario scenario = field(yard_of(2), 2);
+        Mesh mesh{scenario};
+        for (const NodeId unit : mesh.nodes()) {
+            NodeConfig config = mesh.host(unit).config();
+            std::erase_if(config.founders, [](const Founder& founder) { return founder.node == node(2); });
+            mesh.host(unit).install(config);
+        }
+        mesh.on_action = [&](const Action& action) { return action.station != mesh.station_of(node(2)); };
+        warm_up(mesh);
+        ASSERT_TRUE(accepts(mesh, 3min));
+        mesh.boot(node(2));
+        mesh.run_for(shift);
+        if (signs_off(mesh, node(2))) {
+            mesh.run_for(45s);
+            mesh.crash(node(2));
+        }
+        EXPECT_TRUE(accepts(mesh));
+    }
+}
+
+TEST(SeatStory, AVoterThatStartsAtThePresentWhileItRunsStillMakesUpAQuorum) {
+    Scenario scenario = field(yard_of(3), 1);
+    add_load(scenario, {node(1)}, 8, 1s, 60s);
+    Mesh mesh{scenario};
+    warm_up(mesh);
+    mesh.cut(FaultKind::partition, {node(3)});
+    mesh.run_for(70s);
+    mesh.heal();
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(node(3)).entries_missing > 0; }, 60s));
+    mesh.call(node(3), [](Node& relay, Instant now) { relay.start_at_present(now); });
+    mesh.run_for(10s);
+    ASSERT_TRUE(mesh.status(node(3)).is_late_start);
+    restart(mesh, {node(1)});
+    EXPECT_TRUE(accepts(mesh, 3min));
+}
+
+TEST(SeatStory, AConsoleThatRestartsCountsNoDeadVoterAsSpare) {
+    Mesh mesh{field(yard_of(9), 1)};
+    warm_up(mesh);
+    switch_off(mesh, nodes(7, 9));
+    mesh.run_for(5min);
+    restart(mesh, {node(1)});
+    const auto counts_the_dead = [&] {
+        const NodeStatus status = mesh.status(node(1));
+        return !status.pause && status.voters_to_spare > 1;
+    };
+    EXPECT_FALSE(mesh.run_until(counts_the_dead, 200s)) << mesh.status(node(1)).summary;
+    EXPECT_EQ(mesh.status(node(1)).voters_to_spare, 1);
+}
+
+TEST(SeatStory, DeadVotersShowWhileNoConsoleIsAdmittedAndSoDoesTheirReturn) {
+    Mesh mesh{field(yard_of(5), 1)};
+    warm_up(mesh);
+    ASSERT_TRUE(signs_off(mesh, node(1)));
+    switch_off(mesh, nodes(4, 5));
+    mesh.run_for(3min);
+    for (const NodeId unit : nodes(1, 3)) {
+        EXPECT_EQ(mesh.status(unit).voters_to_spare, 0);
+        EXPECT_THAT(mesh.status(unit).voters_missing, UnorderedElementsAreArray(nodes(4, 5)));
+    }
+    mesh.boot(node(4));
+    mesh.boot(node(5));
+    mesh.run_for(1min);
+    EXPECT_EQ(mesh.status(node(2)).voters_to_spare, 2);
+}
+
+}  // namespace
+}  // namespace emberline
