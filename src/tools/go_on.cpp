@@ -11,6 +11,8 @@ namespace {
 constexpr std::chrono::seconds resend_gap{2};
 // Longer than a working order goes without a pulse.
 constexpr std::chrono::seconds doubt_time{60};
+// Voters that run have been heard in a new view by then.
+constexpr std::chrono::seconds settling_time{15};
 
 struct GoOnOptions {
     std::optional<ViewNumber> view;
@@ -92,14 +94,23 @@ Bytes sign_for_view(const GoOnOptions& options, const Authority& authority, cons
                                                                  .stand_in = status.at("node")});
 }
 
+// A slowed mesh takes longer.
+double real_seconds(std::chrono::seconds time, const nlohmann::json& status) {
+    return status.at("stamp_s").get<double>() * static_cast<double>(time / stamp_tick);
+}
+
+bool do_most_voters_answer(const nlohmann::json& status) {
+    return waits_for_voters(status) && !can_fork({}, status);
+}
+
 // Whether the node knows of no working order. One that has just started, or is fetching, shows a pause too.
 bool knows_order_is_stopped(const nlohmann::json& status) {
     if (waits_for_voters(status)) {
         return true;
     }
-    const double doubt_s = status.at("stamp_s").get<double>() * static_cast<double>(doubt_time / stamp_tick);
     const nlohmann::json& evidence_age = status.at("evidence_age_s");
-    return (evidence_age.is_null() ? status.at("pause").at("for_s") : evidence_age) >= doubt_s;
+    return (evidence_age.is_null() ? status.at("pause").at("for_s") : evidence_age) >=
+           real_seconds(doubt_time, status);
 }
 
 void require_pause(const nlohmann::json& status) {
@@ -131,7 +142,7 @@ void check_choice(const GoOnOptions& options, const nlohmann::json& status) {
             "this node would become the only voter, and cannot, since it started at the present: "
             "ask a node that has the whole log");
     }
-    if (waits_for_voters(status) && can_fork(options.gone, status) && !can_fork({}, status)) {
+    if (can_fork(options.gone, status) && do_most_voters_answer(status)) {
         const std::vector<NodeId> missing = missing_voters(status);
         throw InputError(fmt::format(
             "most voters still answer, and going on without them could split the log; {}. Voters that "
@@ -156,14 +167,25 @@ ExitCode go_on(const GoOnOptions& options, Output& output) {
     }
     std::map<ViewNumber, Bytes> orders;
     std::chrono::steady_clock::time_point resend_at;
+    std::map<ViewNumber, std::chrono::steady_clock::time_point> seen_at;
+    // The survivors may have had to finish an earlier change first, which keeps the gone in the next view.
+    // But a later view may also be the work of those very voters, so it must prove as stuck as the first.
+    const auto may_sign_again = [&](ViewNumber view, const nlohmann::json& status) {
+        const auto now = std::chrono::steady_clock::now();
+        const std::chrono::duration<double> stood = now - seen_at.try_emplace(view, now).first->second;
+        return !can_fork(options.gone, status) ||
+               (stood.count() >= real_seconds(settling_time, status) && !status.at("pause").is_null() &&
+                knows_order_is_stopped(status) && !do_most_voters_answer(status));
+    };
     const auto has_gone_on = [&] {
         const nlohmann::json& status = desk.status();
         const auto view = status.at("view").get<ViewNumber>();
         if (view > options.view && gone_voters(options, status).empty()) {
             return true;
         }
-        // The survivors may have had to finish an earlier change first, which keeps the gone in the next
-        // view.
+        if (view != options.view && !orders.contains(view) && !may_sign_again(view, status)) {
+            return false;
+        }
         if (const auto now = std::chrono::steady_clock::now(); now >= resend_at) {
             resend_at = now + resend_gap;
             desk.hand_over(orders.try_emplace(view, sign_for_view(options, desk.known().authority, status))
@@ -174,6 +196,10 @@ ExitCode go_on(const GoOnOptions& options, Output& output) {
     const bool done = desk.wait_until(has_gone_on, output);
     const std::string left = done ? restore_roster(desk, output) : "";
     const nlohmann::json& status = desk.status();
+    const std::string undone =
+        orders.contains(status.at("view").get<ViewNumber>())
+            ? "The order stands, but needs every other voter to answer. "
+            : "The order has lapsed: the mesh is in a later view, and its voters may be running. ";
     output.result(
         {{"done", done},
          {"lacks_orders", !left.empty()},
@@ -185,8 +211,7 @@ ExitCode go_on(const GoOnOptions& options, Output& output) {
                            "log went further. Then export that log, and empty its data folder.{}",
                            status.at("view").dump(), listed(nodes_in(status, "voters")),
                            left.empty() ? "" : "\nThe mesh goes on, but " + left)
-             : "The order stands, but needs every other voter to answer. " +
-                   printable(status.value("summary", "")));
+             : undone + printable(status.value("summary", "")));
     return done && left.empty() ? ExitCode::ok : ExitCode::undecided;
 }
 
