@@ -1,0 +1,11 @@
+# One account of the seats
+
+**The problem.** Testers stopped small meshes with the manual's own steps, and saw dead voters count as spare. The status, sign-off and revocation each had their own idea of who votes, and took a voter for alive until it was shown dead.
+
+**The choice.** `Seats` keeps each voter's last own word, by node and across views, and replaces `VoterEvidence`. `VoterWatch` and `Silence` still decide when to call the roll, so the timing of a mesh without sign-offs or retirements is unchanged.
+
+**A wrong guess.** At first any `held` past the view's start counted. A restarted console then learnt the dead voters' old watermarks from its neighbours, and said "4 to spare 305 s ago". A sign from before the boot now counts for nothing.
+
+**Retired seats.** Giving them up after a fixed wait, as a revocation does, was rejected: with two of five voters dead, retiring a third would leave two of four, and stop a mesh that worked. So most of the voters that stay must first answer a call. In a mesh with no volunteer, `provision --retire` therefore takes some 20 s longer. A change of key still removes the seats whoever is left, since it silences those units anyway.
+
+**Offers.** A notice that withdraws an offer would race with the plan that heeds it. So a sign-off waits until the view has ended or the offer has lapsed, which takes up to 40 s in a narrow field.
