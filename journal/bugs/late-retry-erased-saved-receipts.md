@@ -7,3 +7,5 @@
 **Fix.** A repeat's receipts only add to those on record. A first try's are not merged, since those are the node's whole knowledge.
 
 **Test.** `KeptLogbook.ALateRetryOnlyAddsToTheReceipts`.
+
+**The first fix crashed a console** at the retry of another console's command, for which the logbook has no receipts. The developer of the roster met that within ten minutes, and mended it.

@@ -93,12 +93,18 @@ std::vector<std::string> LabelColumns::read_zones(const CsvReader& table) const 
 
 std::vector<std::string> parse_zones(std::string_view list) {
     std::vector<std::string> cells;
-    boost::split(cells, list, boost::is_any_of(",;|\n"));
+    boost::split(cells, list, boost::is_any_of(";|\n"));
     std::set<std::string> zones;
     for (const std::string& cell : cells) {
         const std::string zone = plain_name(cell);
         if (const std::optional<std::string> fault = short_text_fault(zone)) {
             throw InputError("names a zone that " + *fault);
+        }
+        // A comma may be meant to part two zones, or be in one's name. No target could name such a zone.
+        if (zone.find_first_of(",;|") != std::string::npos || zone.starts_with(zone_prefix)) {
+            throw InputError(
+                fmt::format("names the zone {}: part zones with a plain ';', and leave out commas and '{}'",
+                            in_quotes(trimmed(cell)), zone_prefix));
         }
         zones.insert(zone);
     }

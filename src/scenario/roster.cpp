@@ -74,7 +74,7 @@ Roster read_roster(const std::filesystem::path& path) {
     CsvReader table{path, {id_names, role_names}};
     const CsvColumn id = table.column(id_names);
     // A map program numbers its rows under id.
-    const std::optional<CsvColumn> other_id = table.find_column("unit id|node id");
+    const std::optional<CsvColumn> other_id = table.find_column("unit id|node id|node|unit");
     const CsvColumn role = table.column(role_names);
     const std::optional<CsvColumn> wave = table.find_column("wave");
     const PlaceColumns places{table};

@@ -21,7 +21,7 @@ def test_a_retry_at_another_console_does_not_reopen_a_gate(mesh):
     assert moves(gate, second.send(b"last")["index"]) == ["open", "close"]
 
 
-def test_of_two_tries_in_flight_every_node_calls_the_later_a_repeat(mesh):
+def test_of_two_tries_in_flight_every_node_calls_the_later_a_repeat(mesh, cli):
     consoles, gate = mesh.consoles, mesh.relays[0]
     answers = send_at_once(mesh, b"open", targets=gate.id)
     start = answers[0]["index"]
@@ -29,6 +29,7 @@ def test_of_two_tries_in_flight_every_node_calls_the_later_a_repeat(mesh):
     for node in mesh.nodes:
         assert [(entry["verdict"], entry.get("repeat_of")) for entry in node.log(2, start=start)] == [
             ("applies", None), ("repeat", start)]
+    assert "(repeat)" in cli("log", "--data", gate.data).stdout
     assert consoles[0].send(b"close", targets=gate.id, if_quiet_since=start)["verdict"] == "applies"
 
 

@@ -161,13 +161,27 @@ TEST(Roster, OnlyTheKindColumnSaysThatAZonesMemberIsAMereRelay) {
 
 TEST(Roster, NamesAndZonesAreReadHoweverTheyAreListed) {
     const Roster roster = read(
-        "ID,Role,Unit name,Zones\n7,relay,Gate 7,\"North Ridge, gates;GATES|\"\n8,relay,-,-\n"
+        "ID,Role,Unit name,Zones\n7,relay,Gate 7,\"North Ridge; gates;GATES|\"\n8,relay,-,-\n"
         "9,relay,12,\n10,relay,\"a,b\",\n11,relay,Zone:x,\n");
     EXPECT_EQ(roster.units[0].label, (UnitLabel{NodeId{7}, "Gate 7", {"gates", "north-ridge"}}));
     for (const Unit& unit : std::span{roster.units}.subspan(1)) {
         EXPECT_EQ(unit.label, UnitLabel{unit.id});
     }
     EXPECT_EQ(roster.lines_of_unfit_names, (std::vector<std::size_t>{4, 5, 6}));
+}
+
+TEST(Roster, AZoneThatCouldBeReadInTwoWaysIsRefused) {
+    for (const std::string cell :
+         {"\"Ridge, North\"", "Zone:north", "north\uff1bsouth", "north\uff0csouth"}) {
+        EXPECT_THAT(reading("id,role,zone\n7,relay," + cell), is_refused_with("part zones with a plain ';'"));
+    }
+}
+
+TEST(Roster, RowNumbersAreNotTakenForIdsWhateverTheOtherColumnIsCalled) {
+    for (const std::string name : {"node", "unit", "node id", "unit id"}) {
+        EXPECT_THAT(reading(name + ",id,role\n7,1,relay"), is_refused_with("line 2")) << name;
+        EXPECT_EQ(read(name + ",id,role\nGate 7,1,relay").units[0].id, NodeId{1});
+    }
 }
 
 TEST(Roster, AZoneThatCannotTravelIsRefusedWithItsLine) {

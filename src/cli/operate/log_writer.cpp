@@ -26,10 +26,10 @@ std::string in_words(const LogLine& line) {
     }
     if (entry.verdict == Verdict::forged) {
         words += " (FORGED)";
-    } else if (entry.verdict == Verdict::unproven) {
-        words += " (unproven)";
+    } else if (entry.verdict == Verdict::unknown) {
+        words += " (cannot tell if it applies)";
     } else if (entry.verdict != Verdict::applies) {
-        words += entry.verdict == Verdict::overridden ? " (overridden)" : " (cannot tell if it applies)";
+        words += fmt::format(" ({})", verdict_names.at(fmt::underlying(entry.verdict)));
     }
     if (line.freshness.expiry != Expiry::live) {
         words += line.freshness.expiry == Expiry::expired ? " (expired)" : " (may have expired)";

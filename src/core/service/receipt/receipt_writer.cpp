@@ -153,23 +153,22 @@ void ReceiptWriter::on_log_changed(Instant now) {
     }
     Duration turn{};
     const LogIndex before = known_.through;
-    if (named <= host_.log.delivered()) {
-        scanned_ = std::max({scanned_, before, named - std::min(named, scan_entries_max)});
-        for (; scanned_ < named; ++scanned_) {
-            const std::optional<Entry> entry = host_.log.entry(scanned_ + 1);
-            if (entry && !host_.roster.can_tell(*entry)) {
-                break;
-            }
-            if (entry && is_own(*entry)) {
-                turn = note(*entry, TargetReceipt::Word::delivered);
-                known_.through = entry->index;
-            } else if (scanned_ + 1 == named) {
-                turn = {};  // it is unreadable, or leaves this unit out, which its console knows
-                known_.through = named;
-            }
+    const LogIndex last = std::min(named, host_.log.delivered());  // the newest may still be being saved
+    scanned_ = std::max({scanned_, before, last - std::min(last, scan_entries_max)});
+    for (; scanned_ < last; ++scanned_) {
+        const std::optional<Entry> entry = host_.log.entry(scanned_ + 1);
+        if (entry && !host_.roster.can_tell(*entry)) {
+            break;
         }
-        scanned_ = scanned_ < named ? scanned_ : host_.log.delivered();
+        if (entry && is_own(*entry)) {
+            turn = note(*entry, TargetReceipt::Word::delivered);
+            known_.through = entry->index;
+        } else if (scanned_ + 1 == named) {
+            turn = {};  // it is unreadable, or leaves this unit out, which its console knows
+            known_.through = named;
+        }
     }
+    scanned_ = scanned_ < last ? scanned_ : host_.log.delivered();
     const bool is_named = known_.through > before;
     if (is_named) {
         has_news_ = true;

@@ -116,6 +116,19 @@ TEST(Receipts, OnlyATargetPostsAndAQuickOutcomeSharesItsOneTinyNotice) {
     EXPECT_EQ(receipt_in(notices[0], 4), unknown);
 }
 
+TEST(Receipts, ADeliveryIsToldThoughALaterCommandIsStillBeingSaved) {
+    Target target;
+    target.log.append(sent_to({gate}));
+    target.log.sync();
+    target.log.append(sent_to({gate}));
+    target.log.log->step();
+    target.writer->on_log_changed(target.now);
+    const std::vector<Notice> notices = target.notices();
+    ASSERT_EQ(notices.size(), 1U);
+    EXPECT_EQ(receipt_in(notices[0], 1), delivered);
+    EXPECT_EQ(receipt_in(notices[0], 2), unknown);
+}
+
 TEST(Receipts, ABurstOfOutcomesIsSpreadOverNoticesAndSurvivesARestart) {
     Target target;
     constexpr LogIndex count = 5 * sheet_outcomes_max / 2;
