@@ -19,7 +19,9 @@ std::optional<Bytes> open(const Bytes& frame, const Origin& guess, const MeshKey
                          expand_view(label->origin.view, guess.view)};
     }
     Bytes body;
-    return label && FrameCipher{with}.open(frame, *label, body) ? std::optional{body} : std::nullopt;
+    const bool opens =
+        label && FrameCipher{with}.open(frame, *label, body) && label->origin.badge == guess.badge;
+    return opens ? std::optional{body} : std::nullopt;
 }
 
 TEST(FrameCipher, AnyBodyThatFitsComesBackUnderEitherLabel) {
@@ -55,13 +57,30 @@ TEST(FrameCipher, AFlippedBitOrAMissingByteIsNoticed) {
 
 TEST(FrameCipher, ABriefFrameOpensOnlyForItsOwnKeyBootSlotAndView) {
     const Bytes frame = FrameCipher{key}.seal(usual_origin, LabelForm::brief, Bytes(10));
-    const auto [node, boot, slot, view, key_number, lineage] = usual_origin;
+    const auto [node, boot, slot, view, key_number, badge] = usual_origin;
     EXPECT_TRUE(open(frame, {node, boot, slot, view + 5}));
     EXPECT_FALSE(open(frame, usual_origin, MeshKey{4}));
     EXPECT_FALSE(open(frame, {node, BootId{100}, slot, view}));
     EXPECT_FALSE(open(frame, {node, boot, slot + 1, view}));
     EXPECT_FALSE(open(frame, {node, boot, slot + (Slot{1} << 32U), view}));
     EXPECT_FALSE(open(frame, {node, boot, slot, view + 16}));  // the same low bits
+}
+
+TEST(FrameCipher, ABriefFrameShowsItsViewInNoMoreRoom) {
+    Origin bound = usual_origin;
+    bound.badge = Badge::bound_to({.view = 0x1234});
+    const Bytes body = testing::random_bytes(1, 30);
+    const Bytes frame = FrameCipher{key}.seal(bound, LabelForm::brief, body);
+    EXPECT_EQ(frame.size(), FrameCipher{key}.seal(usual_origin, LabelForm::brief, body).size());
+    EXPECT_EQ(open(frame, bound), body);
+    for (std::size_t bit = 0; bit < 8 * frame.size(); ++bit) {
+        Bytes changed = frame;
+        changed[bit / 8] ^= 1U << bit % 8;
+        EXPECT_FALSE(open(changed, bound)) << bit;
+    }
+    Bytes unmasked = frame;
+    Cipher::mask(unmasked, bound.badge->code());
+    EXPECT_FALSE(open(unmasked, usual_origin));
 }
 
 TEST(FrameCipher, ANewBootInAnOldSlotGetsAnotherKeystream) {

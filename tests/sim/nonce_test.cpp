@@ -1,5 +1,6 @@
 // Frames do not show their nonces, so the linker routes OpenSSL's calls through this file
 // (src/sim/CMakeLists.txt), which sees what the cipher is really given.
+#include <openssl/crypto.h>
 #include <openssl/evp.h>
 
 #include "core/wire/cipher.h"
@@ -19,6 +20,18 @@ extern "C" int __wrap_EVP_CipherInit_ex(EVP_CIPHER_CTX* context, const EVP_CIPHE
         std::copy_n(nonce, sizeof(emberline::Nonce), sealing_nonces->emplace_back().begin());
     }
     return __real_EVP_CipherInit_ex(context, cipher, engine, key, nonce, encrypt);
+}
+
+// A hearer of a masked frame seals twice to find its tag, which it then compares. Neither goes on the air.
+extern "C" decltype(CRYPTO_memcmp) __real_CRYPTO_memcmp;
+extern "C" int __wrap_CRYPTO_memcmp(const void* one, const void* other, std::size_t bytes) {
+    if (sealing_nonces != nullptr && bytes == emberline::tag_bytes - sizeof(std::uint16_t)) {
+        const emberline::Nonce heard = sealing_nonces->back();
+        sealing_nonces->pop_back();
+        EXPECT_EQ(sealing_nonces->back(), heard);
+        sealing_nonces->pop_back();
+    }
+    return __real_CRYPTO_memcmp(one, other, bytes);
 }
 // NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
 

@@ -131,7 +131,8 @@ void Gateway::send_receipt(NodeId console, const TargetReceipt& receipt) {
 
 Report Gateway::report_for(Instant now, const Stream& stream) {
     const Membership& view = host_.order.membership();
-    Report report{host_.boot, view.lineage, forks_.claim(now), host_.time.clock_name(), stream.clock.lead()};
+    Report report{host_.boot, Badge::bound_to(view.lineage), forks_.claim(now), host_.time.clock_name(),
+                  stream.clock.lead()};
     for (const NodeId console : view.source_indexes) {
         const std::optional<float> distance = radio_->distance_to(console);
         const Stream* const next = distance && distance == distance_to(console) ? way_to(console) : nullptr;

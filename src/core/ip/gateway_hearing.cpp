@@ -68,8 +68,7 @@ void Gateway::hear_report(Instant now, Stream& stream, const Packet& packet) {
         return;
     }
     const Report& report = *packet.report;
-    const Origin origin{stream.session.peer, report.boot, packet.time,
-                        packet.view,         packet.key,  report.lineage};
+    const Origin origin{stream.session.peer, report.boot, packet.time, packet.view, packet.key, report.badge};
     stream.boot = report.boot;
     forks_.hear_label(now, origin);
     forks_.hear_claim(now, origin, report.claim);

@@ -51,7 +51,7 @@ void LogSync::take_entries(Instant now, const Packet& packet) {
     }
     LogIndex index = packet.entries->first;
     for (const Bytes& entry : packet.entries->packed) {
-        if (!is_apart_) {
+        if (packet.view == order_.membership().number) {
             log_.hear_entry(index++, entry);
         }
     }

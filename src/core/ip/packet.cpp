@@ -9,7 +9,6 @@ namespace {
 
 constexpr unsigned instant_bits = 64;
 constexpr unsigned digest_bits = 32;
-constexpr unsigned lineage_bits = 8;
 constexpr unsigned time_order = 24;
 constexpr unsigned count_order = 12;
 constexpr unsigned near_order = 8;
@@ -115,8 +114,7 @@ void read_head(BitReader& in, Packet& packet) {
 
 void write_report(BitWriter& out, const Report& report) {
     out.bits(static_cast<std::uint64_t>(report.boot), boot_bits);
-    out.bits(report.lineage.founding, lineage_bits);
-    out.bits(report.lineage.view, lineage_bits);
+    out.bits(report.badge.code(), Badge::bits);
     write_claim(out, report.claim);
     write_name(out, report.clock);
     write_optional(out, report.lead, [&](const ClockLead& lead) {
@@ -131,11 +129,8 @@ void write_report(BitWriter& out, const Report& report) {
 }
 
 Report read_report(BitReader& in) {
-    Report report{
-        BootId{in.bits(boot_bits)},
-        {static_cast<std::uint8_t>(in.bits(lineage_bits)), static_cast<std::uint8_t>(in.bits(lineage_bits))},
-        read_claim(in),
-        read_name(in)};
+    Report report{BootId{in.bits(boot_bits)}, Badge{static_cast<std::uint16_t>(in.bits(Badge::bits))},
+                  read_claim(in), read_name(in)};
     if (in.flag()) {
         report.lead = ClockLead{read_name(in), read_name(in), read_offset(in)};
     }

@@ -28,7 +28,7 @@ struct ClockLead {
 // What changes slowly. It is in a stream's first packet, and then comes once a second.
 struct Report {
     BootId boot{};
-    Lineage lineage;
+    Badge badge{0};
     ForkWatch::Claim claim;
     ClockName clock{};
     std::optional<ClockLead> lead;    // of the receiver's clock, by its last report

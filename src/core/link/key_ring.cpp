@@ -23,14 +23,16 @@ FrameCipher& KeyRing::cipher_of(const MeshKeys::value_type& key) {
     return ciphers_.try_emplace(key.second, key.second).first->second;
 }
 
-bool KeyRing::open(const Reception& reception, const Label& label, Bytes& body) {
+bool KeyRing::open(const Reception& reception, Label& label, Lineage ours, Bytes& body) {
     const auto opening = std::ranges::find_if(feed_.keys(), [&](const MeshKeys::value_type& key) {
         return cipher_of(key).open(reception.frame, label, body);
     });
     if (opening == feed_.keys().end()) {
         return false;
     }
-    if (opening != feed_.keys().begin() && !feed_.doubts_keys_of(reception.started, label.origin.view)) {
+    const bool has_whole_tag = !label.origin.badge || label.origin.badge->is_of(ours);
+    if (opening != feed_.keys().begin() && has_whole_tag &&
+        !feed_.doubts_keys_of(reception.started, label.origin.view)) {
         feed_.hear_key(reception.started, opening->first);
     }
     return true;

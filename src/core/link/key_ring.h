@@ -19,8 +19,8 @@ public:
     // The boot and the slot make the nonce, so each call must name a later slot than the last.
     [[nodiscard]] Bytes seal(const Origin& origin, LabelForm form, ByteView body);
     // As FrameCipher's. A frame that opens under a later key ends the use of those before it, unless
-    // its sender may have that key from a history that was given up.
-    [[nodiscard]] bool open(const Reception& reception, const Label& label, Bytes& body);
+    // its sender may have that key from a history that was given up, or a strange badge masks its tag.
+    [[nodiscard]] bool open(const Reception& reception, Label& label, Lineage ours, Bytes& body);
 
 private:
     [[nodiscard]] FrameCipher& cipher_of(const MeshKeys::value_type& key);

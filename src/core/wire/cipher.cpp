@@ -1,15 +1,19 @@
 #include "core/wire/cipher.h"
 
+#include <openssl/crypto.h>
 #include <openssl/err.h>
 #include <openssl/evp.h>
 
 #include <algorithm>
+#include <boost/endian/conversion.hpp>
 
 #include "core/base/require.h"
 
 namespace emberline {
 
 namespace {
+
+constexpr std::size_t mask_bytes = sizeof(std::uint16_t);
 
 int length_of(ByteView bytes) {
     return static_cast<int>(bytes.size());
@@ -70,6 +74,32 @@ bool Cipher::open(const Nonce& nonce, ByteView context, ByteView sealed, Bytes& 
     }
     ERR_clear_error();
     return false;
+}
+
+void Cipher::mask(Bytes& sealed, std::uint16_t mask) {
+    std::uint8_t* const end = &sealed[sealed.size() - mask_bytes];
+    boost::endian::store_little_u16(end, boost::endian::load_little_u16(end) ^ mask);
+}
+
+// OpenSSL withholds a message whose tag is wrong. But CCM encrypts with a keystream, so sealing decrypts too,
+// and sealing the result gives the true tag.
+std::optional<std::uint16_t> Cipher::open_masked(const Nonce& nonce, ByteView context, ByteView sealed,
+                                                 Bytes& plain) {
+    if (sealed.size() <= tag_bytes) {
+        return std::nullopt;
+    }
+    const std::size_t tag = sealed.size() - tag_bytes;
+    plain.clear();
+    seal(nonce, context, sealed.first(tag), plain);
+    plain.resize(tag);
+    resealed_.clear();
+    seal(nonce, context, plain, resealed_);
+    if (CRYPTO_memcmp(&sealed[tag], &resealed_[tag], tag_bytes - mask_bytes) != 0) {
+        plain.clear();
+        return std::nullopt;
+    }
+    const std::size_t end = sealed.size() - mask_bytes;
+    return boost::endian::load_little_u16(&sealed[end]) ^ boost::endian::load_little_u16(&resealed_[end]);
 }
 
 }  // namespace emberline

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 
 #include "core/base/types.h"
 
@@ -20,6 +21,11 @@ public:
     void seal(const Nonce& nonce, ByteView context, ByteView plain, Bytes& out);
     // False if `sealed` is not what seal() gave for this key, nonce and context.
     [[nodiscard]] bool open(const Nonce& nonce, ByteView context, ByteView sealed, Bytes& plain);
+    // As open(), but the tag's last two bytes may have been masked. Gives the mask, which only a caller that
+    // expects it can rely on: for any other, four bytes of the tag vouch for the message.
+    [[nodiscard]] std::optional<std::uint16_t> open_masked(const Nonce& nonce, ByteView context,
+                                                           ByteView sealed, Bytes& plain);
+    static void mask(Bytes& sealed, std::uint16_t mask);
 
 private:
     using Context = std::unique_ptr<evp_cipher_ctx_st, void (*)(evp_cipher_ctx_st*)>;
@@ -27,6 +33,7 @@ private:
 
     Context sealer_;
     Context opener_;
+    Bytes resealed_;
 };
 
 }  // namespace emberline

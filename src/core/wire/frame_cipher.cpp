@@ -46,10 +46,12 @@ Nonce nonce_of(const Origin& origin) {
     return nonce;
 }
 
-auto context_of(ByteView label, ViewNumber view) {
+// It says whether the tag is masked, so that nobody can take a mask off.
+auto context_of(ByteView label, ViewNumber view, bool is_masked) {
     boost::container::static_vector<std::uint8_t, label_bytes_max + sizeof view> context(sizeof view);
     boost::endian::store_little_u32(context.data(), view);
     context.insert(context.end(), label.begin(), label.end());
+    context.resize(context.size() + (is_masked ? 1 : 0));
     return context;
 }
 
@@ -95,15 +97,27 @@ std::size_t body_bytes_max(const Origin& origin, LabelForm form) {
 
 Bytes FrameCipher::seal(const Origin& origin, LabelForm form, ByteView body) {
     Bytes frame = write_label(origin, form);
-    const auto context = context_of(frame, origin.view);
+    const Badge badge = origin.badge.value_or(Badge{0});
+    const bool is_masked = form != LabelForm::full && badge.is_bound();
+    const auto context = context_of(frame, origin.view, is_masked);
     cipher_.seal(nonce_of(origin), {context.data(), context.size()}, body, frame);
+    Cipher::mask(frame, is_masked ? badge.code() : 0);
     return frame;
 }
 
-bool FrameCipher::open(ByteView frame, const Label& label, Bytes& body) {
-    const auto context = context_of(frame.first(label.bytes), label.origin.view);
-    return cipher_.open(nonce_of(label.origin), {context.data(), context.size()}, frame.subspan(label.bytes),
-                        body);
+bool FrameCipher::open(ByteView frame, Label& label, Bytes& body) {
+    const Nonce nonce = nonce_of(label.origin);
+    const ByteView sealed = frame.subspan(label.bytes);
+    if (label.form != LabelForm::full) {
+        const auto context = context_of(frame.first(label.bytes), label.origin.view, true);
+        if (const auto mask = cipher_.open_masked(nonce, {context.data(), context.size()}, sealed, body);
+            mask && Badge{*mask}.is_bound()) {
+            label.origin.badge = Badge{*mask};
+            return true;
+        }
+    }
+    const auto context = context_of(frame.first(label.bytes), label.origin.view, false);
+    return cipher_.open(nonce, {context.data(), context.size()}, sealed, body);
 }
 
 }  // namespace emberline

@@ -20,8 +20,10 @@ struct Origin {
     BootId boot{};
     Slot slot = 0;
     ViewNumber view = 0;
-    KeyNumber key = 0;               // only a full label shows it
-    std::optional<Lineage> lineage;  // ends the body of a frame with a full label
+    KeyNumber key = 0;  // only a full label shows it
+    // It ends the body of a frame with a full label. Any other shows it only if it is bound, as a mask on the
+    // tag, which takes no room.
+    std::optional<Badge> badge;
 };
 
 // A brief label holds only the node and the view's low bits. A tiny one, for data frames, is one byte: a
@@ -49,8 +51,8 @@ public:
     explicit FrameCipher(const MeshKey& key) : cipher_(key) {}
 
     [[nodiscard]] Bytes seal(const Origin& origin, LabelForm form, ByteView body);
-    // The label's origin must be complete by now.
-    [[nodiscard]] bool open(ByteView frame, const Label& label, Bytes& body);
+    // The label's origin must be complete by now, but for a badge that masks the tag.
+    [[nodiscard]] bool open(ByteView frame, Label& label, Bytes& body);
 
 private:
     Cipher cipher_;

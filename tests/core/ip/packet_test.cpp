@@ -10,24 +10,27 @@ namespace emberline::ip {
 namespace {
 
 Packet full_packet() {
-    Packet packet{
-        .timing = {Instant{Duration{-5}}, Instant{Duration{1} * (1LL << 50)}, 1234},
-        .time = 100'000,
-        .key = 3,
-        .view = 70'000,
-        .commit_point = {99'000, 40},
-        .holding = {99'500, 42},
-        .watermarks = {{31, {100'200, 7}}},
-        .held = {{8, 0}},
-        .report =
-            Report{BootId{9}, {1, 2}, {{40, 77}}, ClockName{5}, ClockLead{.ticks = -80}, {{NodeId{4}, 44}}},
-        .messages = {{31, 100'100, 2, MessageKind::extended, Bytes(message_bytes_max, 1)}},
-        .notices = {{{Topic::roster, NodeId{2}, 3}, 4, {5}}},
-        .checkpoint = {6, 7},
-        .want = IndexRange{1, wanted_entries_max},
-        .entries = Entries{9, {{1}, {2, 3}}, true},
-        .receipts = {{NodeId{4}, {.index = 40, .mac = ReceiptMac{8}}}},
-        .riders = {{1, 2}}};
+    Packet packet{.timing = {Instant{Duration{-5}}, Instant{Duration{1} * (1LL << 50)}, 1234},
+                  .time = 100'000,
+                  .key = 3,
+                  .view = 70'000,
+                  .commit_point = {99'000, 40},
+                  .holding = {99'500, 42},
+                  .watermarks = {{31, {100'200, 7}}},
+                  .held = {{8, 0}},
+                  .report = Report{BootId{9},
+                                   Badge::bound_to({1, 2}),
+                                   {{40, 77}},
+                                   ClockName{5},
+                                   ClockLead{.ticks = -80},
+                                   {{NodeId{4}, 44}}},
+                  .messages = {{31, 100'100, 2, MessageKind::extended, Bytes(message_bytes_max, 1)}},
+                  .notices = {{{Topic::roster, NodeId{2}, 3}, 4, {5}}},
+                  .checkpoint = {6, 7},
+                  .want = IndexRange{1, wanted_entries_max},
+                  .entries = Entries{9, {{1}, {2, 3}}, true},
+                  .receipts = {{NodeId{4}, {.index = 40, .mac = ReceiptMac{8}}}},
+                  .riders = {{1, 2}}};
     packet.inventory = {1, ~std::uint64_t{0}};
     return packet;
 }

@@ -4,7 +4,12 @@ namespace emberline {
 
 GapFiller::GapFiller(EntryStore& entry_store, WriteQueue& writes, std::optional<LogPosition> copy,
                      EntryListener on_stored)
-    : entry_store_(entry_store), writes_(writes), copy_(copy), on_stored_(std::move(on_stored)) {}
+    : entry_store_(entry_store),
+      writes_(writes),
+      copy_(copy),
+      on_stored_(std::move(on_stored)),
+      doubted_{1, entry_store.state().gaps.empty() ? 0 : entry_store.state().gaps.ranges().back().first - 1} {
+}
 
 std::optional<IndexRange> GapFiller::wanted() const {
     const LogState& state = entry_store_.state();
@@ -28,16 +33,31 @@ std::optional<IndexRange> GapFiller::gap_past_copy() const {
     return IndexRange{copy_->index + 1, gap->last};
 }
 
-void GapFiller::hear(LogIndex index, ByteView packed) {
+void GapFiller::hear(LogIndex index, StoredEntry unpacked) {
     const std::optional<IndexRange> gap = wanted();
     if (!gap || index < gap->first || index - gap->first >= refill_window ||
         !entry_store_.state().gaps.around(index)) {
         return;
     }
-    if (std::optional<StoredEntry> entry = unpack(packed)) {
-        waiting_.insert_or_assign(index, std::move(*entry));
-        advance();
-    }
+    waiting_.insert_or_assign(index, std::move(unpacked));
+    advance();
+}
+
+void GapFiller::doubt_past() {
+    waiting_.clear();
+    doubted_ = {1, entry_store_.state().tip.index};
+}
+
+// A gap in the prefix is damage, and the chain was seen to cross it.
+bool GapFiller::doubts(LogIndex index) const {
+    const LogState& state = entry_store_.state();
+    return index >= doubted_.first && index <= doubted_.last && !state.gaps.empty() &&
+           state.gaps.ranges().back().last > std::max(index, state.judged.index);
+}
+
+std::optional<LogPosition> GapFiller::contradicted() const {
+    return contradicted_ && entry_store_.state().gaps.around(contradicted_->index + 1) ? contradicted_
+                                                                                       : std::nullopt;
 }
 
 const StoredEntry* GapFiller::waiting(LogIndex index) const {
@@ -48,6 +68,9 @@ const StoredEntry* GapFiller::waiting(LogIndex index) const {
 void GapFiller::advance() {
     try_copy();
     while (take_next()) {
+    }
+    if (entry_store_.state().gaps.empty()) {
+        doubted_ = {};
     }
     if (const std::optional<IndexRange> gap = wanted()) {
         waiting_.erase(waiting_.begin(), waiting_.lower_bound(gap->first));
@@ -60,6 +83,7 @@ void GapFiller::advance() {
 void GapFiller::doubt_after(LogIndex index) {
     waiting_.erase(waiting_.upper_bound(index), waiting_.end());
     last_mismatch_ = 0;
+    contradicted_.reset();
     const LogState& state = entry_store_.state();
     const LogIndex end = state.gaps.empty() ? state.tip.index : state.gaps.ranges().front().first - 1;
     if (const std::optional<LogHash> hash =
@@ -112,14 +136,16 @@ bool GapFiller::take_next() {
     StoredEntry entry = std::move(waiting_.extract(index).mapped());
     const std::optional<LogHash> hash = complete_hash(*previous, entry);
     if (!hash || (index == gap->last && !entry_store_.continues({index, *hash}).value_or(true))) {
-        on_mismatch(index);
+        on_mismatch({index - 1, *previous}, hash.has_value());
         return false;
     }
     entry.hash = *hash;
     entry_store_.put(index, entry);
     entry_store_.change().gaps.remove_through(index);
     ++entries_refilled_;
+    doubted_.first = std::max(doubted_.first, index + 1);
     last_mismatch_ = 0;
+    contradicted_.reset();
     if (proves_copy) {
         drop_copy();
     }
@@ -127,16 +153,20 @@ bool GapFiller::take_next() {
     return true;
 }
 
-// A halt is for good, so one entry spoilt in a neighbour's memory must not cause it: it is fetched again.
-void GapFiller::on_mismatch(LogIndex index) {
+// An entry that does not follow may be garbage, however often it comes, so it is only fetched again. One that
+// follows, and does not lead to the tip, shows that the log itself is of two histories.
+void GapFiller::on_mismatch(LogPosition previous, bool follows) {
+    const LogIndex index = previous.index + 1;
     if (last_mismatch_ != index) {
         last_mismatch_ = index;
     } else if (gap_past_copy()) {
         copy_rejected_ = true;
         last_mismatch_ = 0;
         drop_copy();
-    } else {
+    } else if (follows) {
         entry_store_.halt({.index = index});
+    } else {
+        contradicted_ = previous;
     }
 }
 

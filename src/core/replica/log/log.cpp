@@ -107,10 +107,30 @@ void Log::start_over() {
 }
 
 bool Log::has_entry(LogIndex index) const {
-    return !is_halted() && (entry_store_.holds(index) || filler_.waiting(index) != nullptr);
+    return !is_halted() &&
+           ((entry_store_.holds(index) && !is_in_doubt(index)) || filler_.waiting(index) != nullptr);
 }
 
 std::optional<Bytes> Log::packed_entry(LogIndex index) {
+    return has_entry(index) ? presumed_entry(index) : std::nullopt;
+}
+
+// The wider an entry's stamp, the fewer bits of its hash it has. So garbage must not choose that width.
+void Log::hear_entry(LogIndex index, ByteView packed) {
+    constexpr Stamp first_year = Stamp{1} << 32U;
+    constexpr Stamp any_time = Stamp{1} << 40U;
+    const Stamp bound = tip_bound_ && index > inherited_ ? std::max(*tip_bound_, first_year) : any_time;
+    if (std::optional<StoredEntry> entry = unpack(packed); entry && entry->stamp <= bound) {
+        filler_.hear(index, std::move(*entry));
+    }
+}
+
+void Log::doubt_past() {
+    ++doubts_;
+    filler_.doubt_past();
+}
+
+std::optional<Bytes> Log::presumed_entry(LogIndex index) {
     if (is_halted()) {
         return std::nullopt;
     }
@@ -134,7 +154,8 @@ Match Log::hear_tip(NodeId neighbour, LogPosition theirs) {
 }
 
 void Log::stand_by(LogIndex index) {
-    if (is_halted() && state().fork->neighbour != no_node && index >= state().fork->index) {
+    if (is_halted() && state().fork->neighbour != no_node && index >= state().fork->index &&
+        !contradicted()) {
         entry_store_.change().fork.reset();
     }
 }

@@ -22,6 +22,7 @@ public:
     void append(NodeId console, const Message& message) override;
     void jump_to(LogPosition position) override;
     void bound_tip(Stamp through) override { tip_bound_ = through; }
+    void doubt_past() override;
     [[nodiscard]] LogPosition tip() const override { return state().tip; }
     [[nodiscard]] bool is_whole() const override;
     [[nodiscard]] std::optional<LogIndex> first_missing() const override;
@@ -34,7 +35,10 @@ public:
     [[nodiscard]] std::optional<IndexRange> first_gap() const override { return filler_.wanted(); }
     [[nodiscard]] bool has_entry(LogIndex index) const override;
     [[nodiscard]] std::optional<Bytes> packed_entry(LogIndex index) override;
-    void hear_entry(LogIndex index, ByteView packed) override { filler_.hear(index, packed); }
+    [[nodiscard]] std::optional<Bytes> presumed_entry(LogIndex index) override;
+    [[nodiscard]] unsigned doubts() const override { return doubts_; }
+    void hear_entry(LogIndex index, ByteView packed) override;
+    [[nodiscard]] std::optional<LogPosition> contradicted() const override { return filler_.contradicted(); }
     [[nodiscard]] std::optional<LogHash> hash_at(LogIndex index) override {
         return entry_store_.hash_at(index);
     }
@@ -101,6 +105,9 @@ private:
 
     void append_entry(StoredEntry entry);
     [[nodiscard]] std::optional<StoredEntry> entry_before(LogIndex index);
+    [[nodiscard]] bool is_in_doubt(LogIndex index) const {
+        return index > inherited_ && filler_.doubts(index);
+    }
     void skip_gaps();
     [[nodiscard]] bool keeps_back(LogIndex index) const;
     [[nodiscard]] bool judge_next();
@@ -119,6 +126,7 @@ private:
     bool has_heard_mesh_ = false;     // in this boot
     std::optional<Stamp> tip_bound_;  // once it has
     LogIndex highest_tip_heard_ = 0;
+    unsigned doubts_ = 0;
     std::uint64_t damage_seen_ = 0;
     std::optional<WriteId> rereads_after_;  // it saves new damage, and shows that the card answers
     LogIndex delivered_;

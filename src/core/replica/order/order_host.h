@@ -27,6 +27,8 @@ public:
     virtual void append(NodeId console, const Message& message) = 0;
     // Goes on from a checkpoint, leaving a gap.
     virtual void jump_to(LogPosition position) = 0;
+    // The next checkpoint is of a later view, and nothing shows yet that this log leads there.
+    virtual void doubt_past() {}
     // No entry up to the tip has a later stamp.
     virtual void bound_tip(Stamp /*through*/) {}
     [[nodiscard]] virtual LogPosition tip() const = 0;

@@ -364,6 +364,8 @@ void Timeline::jump_to(const Checkpoint& checkpoint) {
         watermarks_.held = held;
         watermarks_.stable = std::max(watermarks_.stable, stable);
         hear_tally(holding);
+    } else {
+        log_.doubt_past();
     }
     log_.bound_tip(watermarks_.commit_point.through);
     log_.jump_to(checkpoint.position);

@@ -79,9 +79,9 @@ bool has_fitting_ends(const View& view, const Decision& decision) {
 }  // namespace
 
 Lineage View::lineage() const {
-    constexpr std::uint32_t foundings = std::numeric_limits<std::uint8_t>::max();
+    constexpr std::uint32_t foundings = (1U << Lineage::founding_bits) - 1;
     return {static_cast<std::uint8_t>(founding == 0 ? 0 : 1 + founding % foundings),
-            static_cast<std::uint8_t>(number == 0 ? 0 : name)};
+            static_cast<std::uint16_t>(number == 0 ? 0 : lowest_bits(name, Lineage::view_bits))};
 }
 
 SourceSet View::source_indexes_in_use() const {

@@ -11,9 +11,15 @@ public:
     FrameWriter(const OrderFeed& order, LinkLayer& link, Live& live, const Repair& repair)
         : order_(order), link_(link), live_(live), repair_(repair) {}
 
+    // For a frame whose body only nodes of this view may read.
     [[nodiscard]] Origin origin_at(Slot slot) const {
         Origin origin = link_.origin_at(slot, order_.membership().number);
-        origin.lineage = order_.membership().lineage;
+        origin.badge = Badge::bound_to(order_.membership().lineage);
+        return origin;
+    }
+    [[nodiscard]] Origin origin_across_views(Slot slot) const {
+        Origin origin = origin_at(slot);
+        origin.badge = Badge::across_views(order_.membership().lineage);
         return origin;
     }
     // The first slot that is decided after `instant`.

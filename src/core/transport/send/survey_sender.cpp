@@ -30,7 +30,8 @@ std::optional<Bid> SurveySender::offer(const Turn& turn) {
 Send SurveySender::write(const Turn& turn) {
     BitWriter out = frames_.begin({.kind = FrameKind::survey});
     write_survey_frame(out, surveyor_.say(turn.now));
-    return {frames_.link().seal(frames_.origin_at(turn.slot), 0, out.bytes(), true), Purpose::hello};
+    return {frames_.link().seal(frames_.origin_across_views(turn.slot), 0, out.bytes(), true),
+            Purpose::hello};
 }
 
 bool SurveySender::hear(Instant now, Incoming& frame) {

@@ -13,15 +13,21 @@ constexpr Duration stray_memory = 5min;  // eight of its hellos
 constexpr Duration stamp_lead_max = (ordering::usual_lead_max + ordering::head_start) * stamp_tick;
 // An idle order moves with each pulse. This long without a move, it stands.
 constexpr Duration standstill_min = 2 * ordering::pulse_gap;
+constexpr Duration pulse_wait = ordering::pulse_gap + 20s;
+// Two sides find each other within this time.
+constexpr Duration meeting_time = 10s;
 constexpr unsigned index_order = 12;
+constexpr unsigned seconds_order = 6;
+constexpr unsigned founding_bits = 8;
+constexpr unsigned tip_hash_bits = hash_bits - founding_bits;
 
-void write_position(BitWriter& out, LogPosition position) {
+void write_position(BitWriter& out, LogPosition position, unsigned width) {
     out.number(position.index, index_order);
-    out.bits(position.hash, hash_bits);
+    out.bits(position.hash, width);
 }
 
-LogPosition read_position(BitReader& in) {
-    return {in.number(index_order), in.bits(hash_bits)};
+LogPosition read_position(BitReader& in, unsigned width) {
+    return {in.number(index_order), in.bits(width)};
 }
 
 }  // namespace
@@ -30,24 +36,54 @@ LogPosition read_position(BitReader& in) {
 // first move took a majority of the voters, running now.
 void ForkWatch::follow_order(Instant now, Stamp mesh_time) {
     started_ = started_.value_or(now);
+    const Membership& view = order_.membership();
+    former_ = view.number == present_.view ? former_ : present_;
+    present_ = {view.number, view.lineage, order_.watermarks().commit_point.messages, log_.doubts()};
     const Stamp commit_point = order_.watermarks().commit_point.through;
     if (std::exchange(commit_point_, commit_point) < commit_point) {
         first_moved_ = first_moved_.value_or(now);
         if (const Instant stamped = now - std::max<Stamp>(mesh_time - commit_point, 0) * stamp_tick;
             stamped > *first_moved_ + stamp_lead_max) {
-            has_news_ = has_news_ || (!strays_.empty() && !order_works(now));
+            const auto awaits_move = [&](const auto& stray) {
+                const std::optional<Instant> since = stray.second.near_since;
+                return since && (!order_works(now) ||
+                                 (worked_ <= *since + meeting_time && stamped > *since + meeting_time));
+            };
+            has_news_ = has_news_ || std::ranges::any_of(strays_, awaits_move);
             worked_ = stamped;
         }
     }
-    std::erase_if(strays_, [&](const auto& stray) { return now - stray.second.heard > stray_memory; });
+    for (auto& [node, stray] : strays_) {
+        watch(now, node, stray);
+    }
 }
 
-bool ForkWatch::order_works(Instant now) const {
-    return worked_ && now - *worked_ < standstill_min;
+// A node that has just started, or come back, has seen no order work, and that does not show that its own
+// stands. While it watches, the other's must move, and its own must miss a pulse.
+void ForkWatch::watch(Instant now, NodeId node, Stray& stray) {
+    if (now - stray.heard > stray_memory) {
+        stray.near_since.reset();
+    }
+    if (!stray.near_since || stray.prevails_until <= *stray.near_since + standstill_min ||
+        now - std::max(*stray.near_since, first_moved_.value_or(Instant::min())) < pulse_wait) {
+        return;
+    }
+    if (now < stray.prevails_until && !order_works(now)) {
+        log_.halt_for(node, stray.differs_at.value_or(log_.tip().index));
+        stray.prevails_until.reset();
+    }
+}
+
+Duration ForkWatch::works_for(Instant now) const {
+    return worked_ ? std::max(*worked_ + standstill_min - now, Duration{}) : Duration{};
+}
+
+bool ForkWatch::has_stray_near() const {
+    return std::ranges::any_of(strays_, [](const auto& one) { return one.second.near_since.has_value(); });
 }
 
 bool ForkWatch::has_lost_every_stray(Instant now) const {
-    return strays_.empty() && now - started_.value_or(now) > stray_memory;
+    return !has_stray_near() && now - started_.value_or(now) > stray_memory;
 }
 
 ForkWatch::Stray ForkWatch::known(NodeId node) const {
@@ -56,33 +92,86 @@ ForkWatch::Stray ForkWatch::known(NodeId node) const {
 }
 
 void ForkWatch::update(Instant now, NodeId node, Stray stray) {
-    stray.heard = now;
-    if (stray.has_other_lineage || stray.differs_at) {
-        has_news_ = strays_.insert_or_assign(node, stray).second || has_news_;
-    } else {
+    if (!stray.has_other_founding && !stray.has_other_view && !stray.differs_at) {
         strays_.erase(node);
+        return;
     }
+    has_news_ = has_news_ || !stray.near_since;
+    stray.heard = now;
+    stray.near_since = stray.near_since.value_or(now);
+    strays_.insert_or_assign(node, stray);
+    kin_.erase(node);
+}
+
+bool ForkWatch::shares_view(const Origin& origin) const {
+    const Membership& view = order_.membership();
+    if (origin.view != view.number) {
+        return false;
+    }
+    if (origin.badge) {
+        return origin.badge->is_of(view.lineage);
+    }
+    const auto kin = kin_.find(origin.node);
+    return kin != kin_.end() && kin->second == origin.boot;
+}
+
+bool ForkWatch::leads_here(const Origin& origin, std::uint64_t committed_messages) const {
+    return origin.view == former_.view && origin.badge == Badge::bound_to(former_.lineage) &&
+           committed_messages <= former_.messages && order_.membership().number == former_.view + 1 &&
+           log_.doubts() == former_.doubts;
 }
 
 void ForkWatch::hear_label(Instant now, const Origin& origin) {
+    const Membership& view = order_.membership();
     Stray stray = known(origin.node);
-    if (const std::optional<Lineage> theirs = origin.lineage) {
-        const Membership& view = order_.membership();
-        stray.has_other_lineage = are_two_foundings(theirs->founding, view.lineage.founding) ||
-                                  (origin.view == view.number && theirs->view != view.lineage.view);
+    if (origin.badge && shares_view(origin)) {
+        kin_.insert_or_assign(origin.node, origin.boot);
+        // One byte of the view's name does not outweigh what more have shown.
+        stray.has_other_view = stray.has_other_view && !origin.badge->is_bound();
+        stray.has_other_founding = false;
+    } else if (origin.badge && origin.view == view.number) {
+        stray.has_other_view = true;
+        stray.boot = origin.boot;
+    } else if (origin.badge && are_two_foundings(origin.badge->founding(), view.lineage.founding)) {
+        stray.has_other_founding = true;
     }
     update(now, origin.node, stray);
 }
 
-void ForkWatch::compare_logs(Instant now, NodeId node, const Claim& claim, Stray& stray) {
-    const Match tips = log_.hear_tip(node, claim.tip);
-    if (tips == Match::different) {
-        stray.differs_at = claim.tip.index;
-    } else if (tips == Match::same || !claim.objection) {
+Match ForkWatch::compare(LogPosition theirs) {
+    const std::optional<LogHash> ours = log_.hash_at(theirs.index);
+    if (!ours) {
+        return Match::unknown;
+    }
+    return *ours == theirs.hash ? Match::same : Match::different;
+}
+
+void ForkWatch::compare_logs(Instant now, const Origin& origin, const Claim& claim, Stray& stray) {
+    const LogHash unsaid = log_.hash_at(claim.tip.index).value_or(0) >> tip_hash_bits << tip_hash_bits;
+    const Match tips =
+        log_.hear_tip(origin.node, {claim.tip.index, unsaid | lowest_bits(claim.tip.hash, tip_hash_bits)});
+    const LogPosition disputed = claim.objection.value_or(Objection{}).position;
+    const Match dispute = claim.objection ? compare(disputed) : Match::unknown;
+    if (tips == Match::different || dispute == Match::different) {
+        stray.differs_at = tips == Match::different ? claim.tip.index : disputed.index;
+        stray.boot = origin.boot;
+        return;
+    }
+    const bool is_behind = origin.view < order_.membership().number;
+    const bool has_answered = dispute == Match::same && disputed.index >= stray.differs_at.value_or(0);
+    // It may have been emptied, so it is no worse than a node that was never heard.
+    const bool is_new = origin.boot != stray.boot && !claim.objection;
+    if (tips == Match::same || has_answered || is_new || (origin.badge && shares_view(origin))) {
         stray.differs_at.reset();
-    } else if (const LogPosition theirs = claim.objection->position;
-               log_.hash_at(theirs.index).value_or(theirs.hash) != theirs.hash) {
-        stray.differs_at = theirs.index;
+    }
+    // Views may part where logs have not. The earlier then leads into the later, unless its own order works.
+    if (origin.view != order_.membership().number &&
+        (is_new ||
+         (is_behind ? tips == Match::same : (tips == Match::same || has_answered) && !order_works(now)))) {
+        stray.has_other_view = false;
+    }
+    if (dispute == Match::same && is_behind) {
+        owed_answer_ = disputed;
     }
     // Halted voters do not vote, so an order that needs them cannot work first. With the other side gone,
     // they are as if they had never met it.
@@ -93,64 +182,80 @@ void ForkWatch::compare_logs(Instant now, NodeId node, const Claim& claim, Stray
 
 void ForkWatch::hear_claim(Instant now, const Origin& origin, const Claim& claim) {
     Stray stray = known(origin.node);
+    stray.has_other_founding = are_two_foundings(claim.founding, order_.membership().lineage.founding);
     // An order to go on says itself which side is the mesh, and whose logs lead there.
-    if (are_of_two_histories(origin.view, order_.membership().number)) {
+    const bool is_apart = are_of_two_histories(origin.view, order_.membership().number);
+    if (is_apart) {
         stray.differs_at.reset();
+        stray.has_other_view = false;
     } else {
-        compare_logs(now, origin.node, claim, stray);
+        compare_logs(now, origin, claim, stray);
     }
-    update(now, origin.node, stray);
-    if (shuns(origin.node) && claim.objection && claim.objection->order_works && !order_works(now)) {
-        give_way(now, origin, stray);
-    }
-}
-
-void ForkWatch::give_way(Instant now, const Origin& origin, const Stray& stray) {
+    const Duration theirs_works_for = claim.objection.value_or(Objection{}).works_for;
     // After an order to go on, even one unit's order works, so that shows no majority of this node's voters.
-    const bool has_gone_on_apart =
-        are_of_two_histories(origin.view, 0) && are_of_two_histories(origin.view, order_.membership().number);
-    if (order_.start_over(now)) {
+    const bool has_gone_on_apart = is_apart && are_of_two_histories(origin.view, 0);
+    stray.prevails_until = now + (has_gone_on_apart ? Duration{} : theirs_works_for);
+    update(now, origin.node, stray);
+    if (shuns(origin.node) && theirs_works_for > Duration{} && !order_works(now) && order_.start_over(now)) {
         strays_.clear();
+        kin_.clear();
         first_moved_.reset();
         has_news_ = true;
-    } else if (!has_gone_on_apart) {
-        log_.halt_for(origin.node, stray.differs_at.value_or(log_.tip().index));
     }
 }
 
-ForkWatch::Claim ForkWatch::claim(Instant now) {
-    if (strays_.empty()) {
-        return {log_.tip()};
+std::optional<LogPosition> ForkWatch::next_objection() {
+    if (const auto answer = std::exchange(owed_answer_, {}); answer && compare(*answer) == Match::same) {
+        return answer;
     }
-    const auto next = strays_.upper_bound(objected_to_);
-    const auto& [node, stray] = next == strays_.end() ? *strays_.begin() : *next;
-    objected_to_ = node;
-    const std::optional<LogHash> hash = stray.differs_at ? log_.hash_at(*stray.differs_at) : std::nullopt;
-    return {log_.tip(), Objection{hash ? LogPosition{*stray.differs_at, *hash} : log_.tip(),
-                                  order_works(now) && !log_.is_halted()}};
+    const std::vector<NodeId> near = shunned();
+    if (near.empty()) {
+        return std::nullopt;
+    }
+    const auto next = std::ranges::upper_bound(near, objected_to_);
+    objected_to_ = next == near.end() ? near.front() : *next;
+    const std::optional<LogIndex> index = strays_.at(objected_to_).differs_at;
+    const std::optional<LogHash> hash = index ? log_.hash_at(*index) : std::nullopt;
+    return index && hash ? LogPosition{*index, *hash} : log_.tip();
+}
+
+// A node that has leapt has the mesh's tip whatever lies before its gap, so it shows what is in dispute.
+ForkWatch::Claim ForkWatch::claim(Instant now) {
+    Claim claim{.tip = log_.contradicted().value_or(log_.tip()),
+                .founding = order_.membership().lineage.founding};
+    if (const std::optional<LogPosition> position = next_objection()) {
+        claim.objection = {*position, log_.is_halted() ? Duration{} : works_for(now)};
+    }
+    return claim;
 }
 
 std::vector<NodeId> ForkWatch::shunned() const {
     std::vector<NodeId> nodes;
     for (const auto& [node, stray] : strays_) {
-        nodes.push_back(node);
+        if (stray.near_since) {
+            nodes.push_back(node);
+        }
     }
     return nodes;
 }
 
 void write_claim(BitWriter& out, const ForkWatch::Claim& claim) {
-    write_position(out, claim.tip);
+    write_position(out, claim.tip, tip_hash_bits);
+    out.bits(claim.founding, founding_bits);
     out.flag(claim.objection.has_value());
     if (claim.objection) {
-        write_position(out, claim.objection->position);
-        out.flag(claim.objection->order_works);
+        write_position(out, claim.objection->position, hash_bits);
+        out.number(claim.objection->works_for / 1s, seconds_order);
     }
 }
 
 ForkWatch::Claim read_claim(BitReader& in) {
-    ForkWatch::Claim claim{read_position(in)};
+    ForkWatch::Claim claim{read_position(in, tip_hash_bits)};
+    claim.founding = static_cast<std::uint8_t>(in.bits(founding_bits));
     if (in.flag()) {
-        claim.objection = ForkWatch::Objection{read_position(in), in.flag()};
+        claim.objection =
+            ForkWatch::Objection{read_position(in, hash_bits),
+                                 std::chrono::seconds{in.number_up_to(standstill_min / 1s, seconds_order)}};
     }
     return claim;
 }

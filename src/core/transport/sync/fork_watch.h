@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <unordered_map>
 #include <utility>
 
 #include "core/base/bits.h"
@@ -10,22 +11,25 @@
 
 namespace emberline {
 
-// Finds the neighbours that hold this mesh's key and another history, as a unit left from a drill does. They
-// are shunned: nothing is taken from them but the time and their slots.
+// Tells which neighbours are shown to share this node's view, and finds those that hold this mesh's key and
+// another history, as a unit left from a drill does. These are shunned: nothing is taken from them but the
+// time and their slots, until something shows that the difference is gone.
 //
 // Which side is the mesh shows in whose order works without the other. A node gives way only if its own order
 // stands and the other's works. It then halts, or starts over if it has delivered nothing.
 class ForkWatch {
 public:
-    // A shorter log cannot see that it differs from a longer one, so a node that shuns says why.
+    // A shorter log cannot see that it differs from a longer one, so a node that shuns says why. One that is
+    // shunned for nothing answers with the same position.
     struct Objection {
         LogPosition position;  // in its own log
-        bool order_works = false;
+        Duration works_for{};  // how much longer its order counts as working, if it moves no more
     };
     // What a hello says of its sender's history.
     struct Claim {
-        LogPosition tip;
+        LogPosition tip;  // without the top byte of its hash, once read
         std::optional<Objection> objection;
+        std::uint8_t founding = 0;  // as in a lineage
     };
 
     ForkWatch(OrderFeed& order, LogFeed& log)
@@ -33,33 +37,60 @@ public:
 
     // Call it after every event.
     void follow_order(Instant now, Stamp mesh_time);
+    // Its badge must be one that the tag vouches for.
     void hear_label(Instant now, const Origin& origin);
     void hear_claim(Instant now, const Origin& origin, const Claim& claim);
     [[nodiscard]] Claim claim(Instant now);
     // The next claim should not wait for the usual hello.
     [[nodiscard]] bool take_news() { return std::exchange(has_news_, false); }
 
+    // By the frame's own badge. With none, its sender's boot must have shown one of ours before.
+    [[nodiscard]] bool shares_view(const Origin& origin) const;
+    // Its sender is in the view that this node has just left by a decision, and has not got further in it.
+    [[nodiscard]] bool leads_here(const Origin& origin, std::uint64_t committed_messages) const;
     [[nodiscard]] bool shuns(NodeId node) const { return strays_.contains(node); }
+    // Those that were heard lately.
     [[nodiscard]] std::vector<NodeId> shunned() const;
 
 private:
     struct Stray {
+        BootId boot{};  // the last in which it was seen to differ
         Instant heard;
-        bool has_other_lineage = false;
+        std::optional<Instant> near_since;  // nothing once it has long been silent
+        bool has_other_founding = false;
+        bool has_other_view = false;
         std::optional<LogIndex> differs_at;
+        std::optional<Instant> prevails_until;  // its order works, and would be reason to halt
     };
 
-    [[nodiscard]] bool order_works(Instant now) const;
+    // How far this node had got in a view.
+    struct Passage {
+        ViewNumber view = 0;
+        Lineage lineage;
+        std::uint64_t messages = 0;
+        unsigned doubts = 0;  // of the log
+    };
+
+    [[nodiscard]] Duration works_for(Instant now) const;
+    [[nodiscard]] bool order_works(Instant now) const { return works_for(now) > Duration{}; }
+    [[nodiscard]] bool has_stray_near() const;
     [[nodiscard]] bool has_lost_every_stray(Instant now) const;
     [[nodiscard]] Stray known(NodeId node) const;
     void update(Instant now, NodeId node, Stray stray);
-    void compare_logs(Instant now, NodeId node, const Claim& claim, Stray& stray);
-    void give_way(Instant now, const Origin& origin, const Stray& stray);
+    [[nodiscard]] Match compare(LogPosition theirs);
+    void compare_logs(Instant now, const Origin& origin, const Claim& claim, Stray& stray);
+    void watch(Instant now, NodeId node, Stray& stray);
+    [[nodiscard]] std::optional<LogPosition> next_objection();
 
     OrderFeed& order_;
     LogFeed& log_;
+    // Each has one place at most for a node of the mesh.
+    std::unordered_map<NodeId, BootId> kin_;
     std::map<NodeId, Stray> strays_;
     NodeId objected_to_{};  // last; the strays take turns
+    std::optional<LogPosition> owed_answer_;
+    Passage present_;
+    Passage former_;
     Stamp commit_point_;
     std::optional<Instant> started_;
     std::optional<Instant> first_moved_;

@@ -139,6 +139,10 @@ std::optional<Bytes> ProxyFetcher::packed_entry(LogIndex index) {
     return carries(index) ? carried_.at(index) : log_.packed_entry(index);
 }
 
+std::optional<Bytes> ProxyFetcher::presumed_entry(LogIndex index) {
+    return carries(index) ? carried_.at(index) : log_.presumed_entry(index);
+}
+
 void ProxyFetcher::hear_entry(LogIndex index, ByteView packed) {
     if (!errand_ || comes_soon(index)) {
         log_.hear_entry(index, packed);

@@ -22,6 +22,7 @@ public:
     // A neighbour has fallen behind, and is hardly heard over this node's own refill. Now and then, that
     // pauses.
     void give_way(Instant now);
+    void forget_entries() { carried_.clear(); }
     // Call it after every event. True if it let entries go.
     bool step(Instant now);
     [[nodiscard]] std::optional<Instant> deadline() const { return pauses_until_; }
@@ -31,6 +32,8 @@ public:
     [[nodiscard]] std::optional<IndexRange> first_gap() const override;
     [[nodiscard]] bool has_entry(LogIndex index) const override;
     [[nodiscard]] std::optional<Bytes> packed_entry(LogIndex index) override;
+    [[nodiscard]] std::optional<Bytes> presumed_entry(LogIndex index) override;
+    [[nodiscard]] unsigned doubts() const override { return log_.doubts(); }
     void hear_entry(LogIndex index, ByteView packed) override;
     [[nodiscard]] LogPosition tip() const override { return log_.tip(); }
     Match hear_tip(NodeId neighbour, LogPosition theirs) override { return log_.hear_tip(neighbour, theirs); }

@@ -91,15 +91,54 @@ TEST(Log, FetchesASpoiltEntryAgain) {
     EXPECT_EQ(node.delivered(), mesh.delivered());
 }
 
-TEST(Log, HaltsWhenARefillDoesNotChainOntoItsPrefix) {
+TEST(Log, DeliversNothingMoreWhenARefillDoesNotChainOntoItsPrefix) {
     LogRig mesh;
     LogRig node;
     mesh.grow_to(9);
     node.grow_to(4, "forked");
     node.log->jump_to(mesh.log->tip());
-    node.refill(mesh);
-    EXPECT_TRUE(node.log->is_halted());
+    node.fetch(5, mesh);
+    node.fetch(5, mesh);
+    node.sync();
+    EXPECT_EQ(node.log->contradicted(), node.log->state().judged);
+    EXPECT_FALSE(node.log->is_whole());
     EXPECT_EQ(node.log->delivered(), 4U);
+
+    node.log->halt_for(NodeId{9}, 4);
+    node.log->hear_tip(NodeId{9}, mesh.log->tip());
+    EXPECT_TRUE(node.log->is_halted());
+}
+
+TEST(Log, NoGarbageIsDeliveredOrHaltsIt) {
+    LogRig mesh;
+    LogRig node;
+    mesh.grow_to(9);
+    node.log->jump_to(mesh.log->tip());
+    for (unsigned width = 0; width < packed_stamp_bits_max; ++width) {
+        node.log->hear_entry(1,
+                             pack({.console = NodeId{1}, .stamp = Stamp{1} << width, .body = Bytes(9, 7)}));
+    }
+    node.refill(mesh);
+    EXPECT_FALSE(node.log->is_halted());
+    EXPECT_EQ(node.delivered(), mesh.delivered());
+}
+
+TEST(Log, ServesItsPastAfterALeapOnlyOnceAFetchedEntryHasFollowedIt) {
+    LogRig mesh;
+    mesh.grow_to(9);
+    for (const bool is_sound : {false, true}) {
+        LogRig node;
+        node.grow_to(4, is_sound ? "command" : "drill");
+        node.log->doubt_past();
+        node.log->jump_to(mesh.log->tip());
+        EXPECT_EQ(node.log->packed_entry(4), std::nullopt);
+        node.sync();
+        node.boot();
+        EXPECT_EQ(node.log->packed_entry(1), std::nullopt);
+        node.fetch(5, mesh);
+        EXPECT_EQ(node.log->has_entry(1), is_sound);
+        EXPECT_EQ(node.log->has_entry(4), is_sound);
+    }
 }
 
 TEST(Log, TellsWhetherANeighboursTipDiffersAndStaysHaltedThroughARestart) {

@@ -23,9 +23,23 @@ protected:
     }
     void hear_another_log(bool its_order_works) {
         const LogPosition other{5, ~own.log->tip().hash};
-        watch.hear_claim(now, {.node = stray}, {other, ForkWatch::Objection{other, its_order_works}});
+        watch.hear_claim(now, {.node = stray},
+                         {other, ForkWatch::Objection{other, its_order_works ? 100s : 0s}});
     }
+    void stay_beside_another_log(bool order_works, bool its_order_works) {
+        for (int hello = 0; hello < 3; ++hello) {
+            hear_another_log(its_order_works);
+            pass(36s, order_works);
+        }
+    }
+    void hear_hello(ViewNumber view, Lineage lineage, const ForkWatch::Claim& claim, BootId boot = {}) {
+        const Origin origin{.node = stray, .boot = boot, .view = view, .badge = Badge::bound_to(lineage)};
+        watch.hear_label(now, origin);
+        watch.hear_claim(now, origin, claim);
+    }
+    [[nodiscard]] ViewNumber own_view() const { return order.membership().number; }
 
+    static constexpr Lineage other_view{.view = 256};
     static constexpr NodeId stray{9};
     Instant now;
     LogRig own;
@@ -35,15 +49,15 @@ protected:
 
 TEST_F(ForkWatchTest, NoClaimHaltsANodeWhoseOrderWorks) {
     pass(1min, true);
-    hear_another_log(true);
+    stay_beside_another_log(true, true);
     EXPECT_TRUE(watch.shuns(stray));
     EXPECT_FALSE(own.log->is_halted());
-    EXPECT_TRUE(watch.claim(now).objection.value().order_works);
+    EXPECT_GT(watch.claim(now).objection.value().works_for, 0s);
 }
 
 TEST_F(ForkWatchTest, WhileNeitherOrderWorksNobodyGivesWay) {
     pass(1min, false);
-    hear_another_log(false);
+    stay_beside_another_log(false, false);
     EXPECT_TRUE(watch.shuns(stray));
     EXPECT_FALSE(own.log->is_halted());
 }
@@ -52,11 +66,11 @@ TEST_F(ForkWatchTest, OneLeapToANeighboursCommitPointIsNoWorkingOrder) {
     pass(1min, false);
     pass(1s, true);
     hear_another_log(false);
-    EXPECT_FALSE(watch.claim(now).objection.value().order_works);
+    EXPECT_EQ(watch.claim(now).objection.value().works_for, 0s);
 }
 
 TEST_F(ForkWatchTest, ANodeThatGaveWayInAPauseGoesOnWithItsMesh) {
-    hear_another_log(true);
+    stay_beside_another_log(false, true);
     const Origin sound{.node = NodeId{2}};
     watch.hear_claim(now, sound, {own.log->tip()});
     EXPECT_TRUE(own.log->is_halted());
@@ -64,6 +78,48 @@ TEST_F(ForkWatchTest, ANodeThatGaveWayInAPauseGoesOnWithItsMesh) {
     pass(1min, true);
     watch.hear_claim(now, sound, {own.log->tip()});
     EXPECT_FALSE(own.log->is_halted());
+}
+
+TEST_F(ForkWatchTest, AStrayWhoseOrderHasJustStoppedHaltsNoNodeThatHasJustStarted) {
+    const LogPosition other{5, ~own.log->tip().hash};
+    for (Duration left = 80s; left > -60s; left -= 10s) {
+        watch.hear_claim(now, {.node = stray},
+                         {other, ForkWatch::Objection{other, std::max(left, Duration{})}});
+        pass(10s, false);
+        ASSERT_FALSE(own.log->is_halted());
+    }
+}
+
+TEST_F(ForkWatchTest, AFrameWithNoBadgeCountsOnlyFromABootThatHasShownOurs) {
+    const Origin bare{.node = stray, .boot = BootId{1}, .view = own_view()};
+    EXPECT_FALSE(watch.shares_view(bare));
+    hear_hello(own_view(), order.membership().lineage, {own.log->tip()}, bare.boot);
+    EXPECT_TRUE(watch.shares_view(bare));
+    EXPECT_FALSE(watch.shares_view({.node = stray, .boot = BootId{2}, .view = own_view()}));
+    hear_hello(own_view(), other_view, {own.log->tip()}, bare.boot);
+    EXPECT_FALSE(watch.shares_view(bare));
+}
+
+TEST_F(ForkWatchTest, SilenceEndsTheAlarmButNotTheShunning) {
+    hear_another_log(false);
+    pass(6min, true);
+    EXPECT_TRUE(watch.shunned().empty());
+    EXPECT_TRUE(watch.shuns(stray));
+}
+
+TEST_F(ForkWatchTest, AStrayStaysOneInItsNextView) {
+    pass(1min, true);
+    hear_hello(own_view(), other_view, {own.log->tip()});
+    hear_hello(own_view() + 1, other_view, {own.log->tip()});
+    EXPECT_TRUE(watch.shuns(stray));
+}
+
+TEST_F(ForkWatchTest, AStrayWhoseLogOutgrowsOursStaysOneUntilItAnswers) {
+    hear_another_log(false);
+    hear_hello(own_view() + 1, other_view, {{9, 1}});
+    EXPECT_TRUE(watch.shuns(stray));
+    hear_hello(own_view() + 1, other_view, {{9, 1}, ForkWatch::Objection{own.log->tip()}});
+    EXPECT_FALSE(watch.shuns(stray));
 }
 
 }  // namespace
