@@ -49,7 +49,8 @@ void Announcer::step(Timers& timers) {
         added_at_.try_emplace(console, timers.now());
     }
     const std::optional<Proposal>& chosen = view_change.chosen();
-    if (!chosen || view_change.decision()) {
+    if (!chosen || view_change.decision() || !view_change.may_announce(common_.self.node)) {
+        unannounced_.reset();
         return;
     }
     // Every later proposal repeats the chosen one.

@@ -43,6 +43,8 @@ public:
                                                                 Stamp stamp) const = 0;
     // Messages known to exist that are past the commit point.
     [[nodiscard]] virtual std::uint64_t backlog() const = 0;
+    // An order to go on has split the mesh: the history that it gave up is seen to go on too.
+    [[nodiscard]] virtual bool is_split() const { return false; }
     // A watermark or tally counts a message that has not come. The backlog may not show that, since one that
     // nothing counts yet makes up the number.
     [[nodiscard]] virtual bool lacks_a_message() const = 0;

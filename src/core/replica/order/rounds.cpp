@@ -94,6 +94,12 @@ Ballot Rounds::choose_ballot(Timers& timers, Ballot promised) {
     if (heard && heard->ballot > highest && evidence_.is_awaited()) {
         return ballot_after(heard->ballot.round);
     }
+    // A console that has saved a stand-in's lapsed proposal saves no lower one, and would seem to have done
+    // so.
+    if (const Ballot saved = common_.view_change.saved_by_console();
+        common_.view_change.go_on_serial() > 0 && saved > highest && (!heard || heard->ballot < saved)) {
+        return ballot_after(saved.round);
+    }
     if (highest.round == 0) {
         return first_ballot(timers);
     }

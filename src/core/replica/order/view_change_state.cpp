@@ -50,6 +50,17 @@ Promise read_promise(BitReader& in, const View& view, VoterIndex voter_index, Ba
     return promise;
 }
 
+// The stand-in that has proposed to seat itself, or no_node. A voter that repeats it does so in its own
+// ballot.
+NodeId stand_in_behind(const View& view, const Proposal& proposal) {
+    const std::vector<Seating>& seated = proposal.decision.change.seated;
+    if (!proposal.decision.goes_on || seated.empty()) {
+        return no_node;
+    }
+    const Member first = seated.front().member;
+    return first.boot == proposal.ballot.leader && !view.voter_index_of(first.node) ? first.node : no_node;
+}
+
 }  // namespace
 
 ViewChangeState::ViewChangeState(GossipStore& gossip_store, View view, GoOnReader read_go_on)
@@ -295,7 +306,7 @@ void ViewChangeState::hear_vote(const Notice& notice) {
     if (notice.key.topic == Topic::proposal && notice.key.author == no_node) {
         Proposal proposal{.ballot = ballot};
         read(body, proposal.decision);
-        if (next_view(view_, proposal.decision) && keep(notice, body)) {
+        if (next_view(view_, proposal.decision) && !has_lapsed(proposal) && keep(notice, body)) {
             facts_.proposal = std::move(proposal);
         }
     } else if (notice.key.topic == Topic::promise && voter_index) {
@@ -316,6 +327,17 @@ void ViewChangeState::hear_vote(const Notice& notice) {
         }
     }
     learn_decision();
+}
+
+// What a stand-in has proposed stands and falls with its order.
+bool ViewChangeState::has_lapsed(const Proposal& proposal) const {
+    const NodeId proposer = stand_in_behind(view_, proposal);
+    return proposer != no_node && facts_.newest_go_on && proposer != stand_in();
+}
+
+bool ViewChangeState::may_announce(NodeId node) const {
+    const NodeId proposer = stand_in_behind(view_, facts_.chosen.value());
+    return proposer == no_node || proposer != stand_in() || proposer == node;
 }
 
 void ViewChangeState::learn_decision() {
@@ -355,6 +377,13 @@ void ViewChangeState::follow_go_on() {
     const NodeId before = stand_in();
     const auto objectors = std::ranges::count(facts_.objections | std::views::values, go_on_serial());
     facts_.go_on = std::cmp_less(objectors, view_.majority()) ? facts_.newest_go_on : std::nullopt;
+    if (facts_.proposal && has_lapsed(*facts_.proposal)) {
+        facts_.proposal.reset();
+        gossip_store_.retire({Topic::proposal, no_node, view_.number});
+    }
+    if (facts_.chosen && has_lapsed(*facts_.chosen)) {
+        facts_.chosen.reset();
+    }
     if (stand_in() != before) {
         // Other nodes' answers count now.
         facts_.promises.clear();

@@ -109,6 +109,8 @@ public:
     [[nodiscard]] const std::optional<Decision>& decision() const { return facts_.decision; }
     // What a quorum has accepted. It becomes the decision once some node announces it.
     [[nodiscard]] const std::optional<Proposal>& chosen() const { return facts_.chosen; }
+    // Only a stand-in announces its own choice, or the mesh could move to a view whose one voter is dead.
+    [[nodiscard]] bool may_announce(NodeId node) const;
     [[nodiscard]] Ballot saved_by_console() const { return facts_.saved_by_console; }
     [[nodiscard]] const std::optional<Proposal>& proposal() const { return facts_.proposal; }
     [[nodiscard]] const std::map<VoterIndex, Promise>& promises() const { return facts_.promises; }
@@ -197,6 +199,7 @@ private:
     void hear_absence(const Notice& notice);
     void hear_call(const Notice& notice);
     void hear_offer(const Notice& notice);
+    [[nodiscard]] bool has_lapsed(const Proposal& proposal) const;
     void learn_decision();
 
     GossipStore& gossip_store_;

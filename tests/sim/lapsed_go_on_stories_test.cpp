@@ -1,0 +1,93 @@
+// An order to go on that is needless, or whose stand-in fails, leaves the sound mesh working.
+#include "sim/simulated_register.h"
+#include "sim/stories.h"
+
+namespace emberline {
+namespace {
+
+struct Story {
+    Story() {
+        warm_up(mesh);
+        before = mesh.status(node(1));
+        for (const NodeId unit : nodes(2, 12)) {
+            stand_in = std::ranges::count(before.voters, unit) == 0 ? unit : stand_in;
+        }
+    }
+
+    testing::AssertionResult accepts(Duration limit) {
+        const Mesh::Label label =
+            mesh.submit(node(1), "close gate " + std::to_string(mesh.submitted().size()));
+        return testing::AssertionResult{
+            mesh.run_until([&] { return mesh.submitted().at(label).accepted_at.has_value(); }, limit)};
+    }
+    void order_at_cut_off_relay() {
+        mesh.cut(FaultKind::partition, {stand_in});
+        EXPECT_TRUE(accepts(30s));
+        office.order_to_go_on(stand_in, before.voters);
+    }
+    bool goes_on_within(Duration limit) {
+        return mesh.run_until([&] { return mesh.status(stand_in).view > before.view; }, limit);
+    }
+
+    Scenario scenario = field(yard_of(12), 1);
+    Mesh mesh{scenario};
+    SimulatedRegister office{scenario, mesh};
+    NodeStatus before;
+    NodeId stand_in = no_node;
+};
+
+TEST(LapsedGoOnStory, TheMeshResumesWheneverItHearsOfANeedlessOrder) {
+    for (Duration cut = 4s; cut <= 44s; cut += 4s) {
+        Story story;
+        story.order_at_cut_off_relay();
+        story.mesh.run_for(cut);
+        story.mesh.heal();
+        story.mesh.run_for(20s);
+        story.mesh.crash(story.stand_in);
+        // A stand-in that has heard the whole log in time takes the mesh with it.
+        if (story.mesh.status(node(1)).view < go_on_view_step) {
+            EXPECT_TRUE(story.accepts(3min)) << to_seconds(cut);
+        }
+    }
+}
+
+TEST(LapsedGoOnStory, VotersThatReturnResumeWheneverTheStandInFailedBeforeItMoved) {
+    for (Duration life = 4s;; life += 4s) {
+        Story story;
+        std::set<NodeId> away(story.before.voters.begin(), story.before.voters.end());
+        away.insert(node(1));
+        std::ranges::for_each(away, [&](NodeId unit) { story.mesh.crash(unit); });
+        story.office.order_to_go_on(story.stand_in, story.before.voters);
+        if (story.goes_on_within(life)) {
+            EXPECT_GT(life, 30s);
+            return;
+        }
+        ASSERT_LT(life, 2min);
+        story.mesh.crash(story.stand_in);
+        story.mesh.run_for(20s);
+        std::ranges::for_each(away, [&](NodeId unit) { story.mesh.boot(unit); });
+        EXPECT_TRUE(story.accepts(3min)) << to_seconds(life);
+    }
+}
+
+TEST(LapsedGoOnStory, NodesCatchUpBesideARelayThatHasGoneOnAlone) {
+    Story story;
+    Mesh& mesh = story.mesh;
+    story.order_at_cut_off_relay();
+    ASSERT_TRUE(story.goes_on_within(2min));
+    mesh.heal();
+    mesh.run_for(40s);
+    std::vector<NodeId> away = story.before.voters;
+    std::erase(away, node(1));
+    away.resize(2);
+    std::ranges::for_each(away, [&](NodeId unit) { mesh.crash(unit); });
+    ASSERT_TRUE(story.accepts(30s));
+    mesh.run_for(30s);
+    std::ranges::for_each(away, [&](NodeId unit) { mesh.boot(unit); });
+    for (const NodeId unit : away) {
+        EXPECT_TRUE(mesh.run_until([&] { return mesh.delivered_count(unit) == 2; }, 200s));
+    }
+}
+
+}  // namespace
+}  // namespace emberline
