@@ -4,7 +4,6 @@ import socket
 import ssl
 import uuid
 
-import pytest
 from live_mesh import eventually
 from open_bug import open_bug, promise
 
