@@ -20,6 +20,7 @@ paths:
         - {name: first_try, in: query, schema: {type: boolean}, description: "This key has never been submitted before. The console then says expired or cancelled at once, without reading the log. Never set it on a retry."}
         - {name: expiry_s, in: query, schema: {type: string}, description: "Seconds, or `never`. The default is 30 times the radio's slow-down, which readers are not told."}
         - {name: waited_s, in: query, schema: {type: string}, description: "The seconds that the command has waited already, at most. Its expiry and its age count that too. With `unknown`, no node bounds its age."}
+        - {name: given_within_s, in: query, schema: {type: number}, description: "For a forwarder that cannot date the command: the seconds since it reached the forwarder's queue, at most. In place of `waited_s`, this decides whether it is older than an urgent command."}
         - {name: urgent, in: query, schema: {type: boolean}, description: "Go ahead of this console's queue, and take its targets away from older queued commands."}
         - {name: targets, in: query, schema: {type: string}, description: "Ids, names and `zone:NAME`, separated by commas: up to 256 units, or one zone of any size."}
         - {name: passed, in: query, schema: {type: string}, description: "From `/v1/held/commands`: what the first console knew of the command."}

@@ -133,6 +133,10 @@ OwnLog Node::Parts::own_log() {
     const auto submitted_by = [this](const Entry& entry) {
         return latest_ - Pace{config_.radio}.on_clock(judge_.freshness(latest_, entry).age_min);
     };
+    const auto submitted_from = [this](const Entry& entry) {
+        const std::optional<Duration> age = judge_.freshness(latest_, entry).age_max;
+        return age ? std::optional{latest_ - Pace{config_.radio}.on_clock(*age)} : std::nullopt;
+    };
     const auto members = [this](const Entry& entry) {
         return roster_.history().members(entry.zone.value().name, entry.index);
     };
@@ -145,7 +149,9 @@ OwnLog Node::Parts::own_log() {
             submitted_by,
             members,
             [this](LogIndex index) { return shared_past_.includes(index); },
-            [this] { return order_.may_predate_format_4() ? log_index_max : config_.inheritance.entries; }};
+            [this] { return order_.may_predate_format_4() ? log_index_max : config_.inheritance.entries; },
+            submitted_from,
+            [this](const Entry& entry) { return roster_.can_tell(entry); }};
 }
 
 void Node::Parts::on_entry(LogIndex index, const StoredEntry& entry) {

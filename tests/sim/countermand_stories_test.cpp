@@ -2,7 +2,6 @@
 // console.
 #include "core/service/console/tagging.h"
 #include "sim/zone_story.h"
-#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -80,17 +79,16 @@ TEST_F(CountermandStory, AConditionStopsThatRetryToo) {
     EXPECT_EQ(acts_after_retry(), 1U);
 }
 
-// It finds its "close" in the log, and so never names what that had cancelled.
-TEST_F(CountermandStory, OpenBugTheConsoleStopsThatRetryOnceItIsBack) {
+// It finds its "close" in the log, and names what that had cancelled in an entry of its own.
+TEST_F(CountermandStory, TheConsoleStopsThatRetryOnceItIsBack) {
     cut_off_and_submit(open);
     ASSERT_TRUE(settle(mesh.submit(other_console, close)).accepted_at);
     mesh.heal();
-    const std::size_t acts = acts_after_retry();
-    expect_open_bug([&] { EXPECT_EQ(acts, 1U); });
+    EXPECT_EQ(acts_after_retry(), 1U);
 }
 
 // The entry's least age does not prove that it is older than the retry.
-TEST_F(CountermandStory, OpenBugAQuickRetryAtAnEmptiedConsoleSparesANewerCommand) {
+TEST_F(CountermandStory, AQuickRetryAtAnEmptiedConsoleSparesANewerCommand) {
     close.first_try = true;
     const Mesh::Label first = mesh.submit(console, close);
     while (!mesh.submitted().at(first).accepted_at) {
@@ -103,14 +101,14 @@ TEST_F(CountermandStory, OpenBugAQuickRetryAtAnEmptiedConsoleSparesANewerCommand
     close.first_try = false;
     mesh.submit(console, close);
     mesh.run_for(60s);
-    expect_open_bug([&] { EXPECT_TRUE(mesh.submitted().at(newer).accepted_at); });
+    EXPECT_TRUE(mesh.submitted().at(newer).accepted_at);
 }
 
-TEST_F(CountermandStory, ARetryIsNewIfItsFirstTryHadExpiredBeforeTheUrgentOne) {
+TEST_F(CountermandStory, ItStopsTheRetryOfOneThatHadExpiredBeforeIt) {
     open.expiry = 2s;
     cut_off_and_submit(open);
     mesh.heal();
-    EXPECT_EQ(acts_after_retry(), 2U);
+    EXPECT_EQ(acts_after_retry(), 1U);
 }
 
 // The two share no target by the roster that the cut-off console has.

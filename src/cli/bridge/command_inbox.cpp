@@ -36,6 +36,9 @@ void CommandInbox::start(const Mark& held, const RetainedCursor& published) {
     mark_ = {.boot = this_boot(), .refusals = held.refusals, .retell_from = held.retell_from};
     published_ = published;
     is_suspect_ = held.refusals != file_.cursor().value().refusals;
+    if (held.boot == this_boot()) {
+        marked_ = WallTime{milliseconds{held.sent_ms}};
+    }
     mqtt_.start();
 }
 
@@ -55,7 +58,8 @@ void CommandInbox::take_command(const MqttClient::Message& message) {
     const Provenance provenance{
         .is_backlog = !drained_ || WallClock::now() - *drained_ > expiry_default * plan_.slowdown,
         .is_suspect = is_suspect_,
-        .is_retained = message.retained};
+        .is_retained = message.retained,
+        .came_after = drained_ ? drained_ : marked_};
     const Answer answer = submit_message(plan_.node, message.payload, provenance);
     if (answer.is_nodes_refusal) {
         // Until the broker has a mark with the new count, it may bring this message again.

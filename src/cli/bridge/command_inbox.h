@@ -54,6 +54,7 @@ private:
     RetainedCursor published_;
     Mark mark_;                        // the next to send
     std::optional<WallTime> drained_;  // when the broker last held no command, as far as is known
+    std::optional<WallTime> marked_;   // when an earlier session last sent a mark
     std::optional<SentMark> last_;
     std::deque<SentMark> on_their_way_;
     std::uint64_t taken_ = 0;

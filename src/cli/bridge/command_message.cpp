@@ -100,19 +100,34 @@ std::optional<WallTime> date_of(const json& message) {
     return read ? std::optional{*read + std::chrono::floor<WallDuration>(since)} : std::nullopt;
 }
 
+// From no time at all, it is the longest wait that there is.
+std::string time_option(std::string_view name, std::optional<WallTime> since) {
+    using Wait = std::chrono::milliseconds;
+    const Wait waited = since ? std::chrono::ceil<Wait>(WallClock::now() - *since) : Wait::max();
+    return fmt::format("&{}={:.3f}", name,
+                       std::chrono::duration<double>{std::clamp<Wait>(waited, {}, expiry_max)}.count());
+}
+
+// A message with no date still has a place among the console's commands: after the broker was last empty.
+std::optional<WallTime> place_of(const Provenance& provenance) {
+    constexpr std::chrono::seconds probing_gap_max{
+        3};  // so one that comes at once keeps its place of arrival
+    const bool has_waited =
+        provenance.is_backlog || provenance.came_after < WallClock::now() - probing_gap_max;
+    return has_waited && !provenance.is_suspect ? provenance.came_after : std::nullopt;
+}
+
 // A command that must not be sent goes in as run out, and not as a refusal of the bridge's own: the console
 // may have taken it before, and then tells its true state.
 std::function<std::string()> wait_query(const json& message, const Provenance& provenance) {
     const std::optional<WallTime> date = date_of(message);
     const bool has_own_expiry = message.value("expiry_s", json("never")) != "never";
-    if (!message.contains("clock") && !has_own_expiry && !provenance.is_backlog && !provenance.is_suspect) {
-        return [] { return "&waited_s=unknown"; };
-    }
-    return [since = provenance.is_suspect ? std::nullopt : date] {
-        using Wait = std::chrono::milliseconds;
-        const Wait waited = since ? std::chrono::ceil<Wait>(WallClock::now() - *since) : Wait::max();
-        return fmt::format("&waited_s={:.3f}",
-                           std::chrono::duration<double>{std::min<Wait>(waited, expiry_max)}.count());
+    const bool is_live =
+        !message.contains("clock") && !has_own_expiry && !provenance.is_backlog && !provenance.is_suspect;
+    return [is_live, since = provenance.is_suspect ? std::nullopt : date,
+            place = date ? std::nullopt : place_of(provenance)] {
+        return (is_live ? "&waited_s=unknown" : time_option("waited_s", since)) +
+               (place ? time_option("given_within_s", place) : "");
     };
 }
 

@@ -2,6 +2,7 @@
 
 #include "core/service/console/command.h"
 #include "daemon/client/api_client.h"
+#include "modem/wall_clock.h"
 
 namespace emberline {
 
@@ -10,6 +11,7 @@ struct Provenance {
     bool is_backlog = false;  // it may have waited for the bridge
     bool is_suspect = false;  // it may have been refused before, or meant for another mesh
     bool is_retained = false;
+    std::optional<WallTime> came_after;  // to the broker
 };
 
 struct Answer {

@@ -11,6 +11,16 @@ namespace emberline {
 
 using Seconds = std::chrono::duration<double>;
 
+namespace {
+
+// Its console will not send it, so the leaver still may.
+bool has_failed(const nlohmann::json& command) {
+    const auto* const state = std::ranges::find(command_state_names, command.at("state").get<std::string>());
+    return static_cast<CommandState>(state - command_state_names.begin()) > CommandState::accepted;
+}
+
+}  // namespace
+
 ShiftChange::ShiftChange(const NodeTarget& leaver, const NodeTarget* heir, Seconds timeout)
     : leaver_(leaver),
       heir_(heir),
@@ -83,8 +93,11 @@ bool ShiftChange::offer(const nlohmann::json& passage, Clock::time_point asked) 
         remarks_[ticket] = "the other console did not take it: " + reply.problem();
         return false;
     }
-    offered_.insert(ticket);
     under_way_[ticket] = answer.at("ticket");
+    if (has_failed(answer)) {
+        return false;
+    }
+    offered_.insert(ticket);
     return true;
 }
 
@@ -117,6 +130,8 @@ void ShiftChange::ask_heir() {
         const std::string state = command.at("state");
         if (state == "accepted") {
             passed_.insert(tickets.first);
+        } else if (has_failed(command) && offered_.erase(tickets.first) > 0) {
+            has_offered_all_ = false;
         }
         return state != "saving" && state != "queued" && state != "pending";
     });
@@ -130,6 +145,7 @@ void ShiftChange::pass_commands() {
     is_dropped_ = status.at("source") == true &&
                   status.at("view") >= leaver_.ask("GET", "/v1/status").at("view") &&
                   !status.at("sources").get<std::set<NodeId>>().contains(leaver_id_);
+    ask_heir();
     const Clock::time_point asked = Clock::now();
     has_offered_all_ = true;
     for (const nlohmann::json& passage : leaver_.lines_of({.method = "POST",

@@ -79,6 +79,7 @@ Submission read_submission(const QueryOptions& options, const std::string& body,
     if (!submission.has_unknown_wait) {
         submission.waited = options.seconds("waited_s", expiry_max).value_or(Duration{});
     }
+    submission.given_within = options.seconds("given_within_s", expiry_max);
     if (!targets.zone.empty()) {
         submission.zone = parse_filter(list, std::nullopt, roster).zone;  // not yet folded
     }
@@ -222,8 +223,8 @@ CommandRoutes::Waiter CommandRoutes::read_wait(const QueryOptions& options,
 void CommandRoutes::submit(const HttpRequest& request, const ExchangePointer& exchange) {
     const QueryOptions options{
         request,
-        {"retry_key", "first_try", "require_proof", "expiry_s", "waited_s", "urgent", "targets", "passed",
-         "subject", "if_quiet_since", "if_quiet_hash", "handoff", "wait", "timeout_s"}};
+        {"retry_key", "first_try", "require_proof", "expiry_s", "waited_s", "given_within_s", "urgent",
+         "targets", "passed", "subject", "if_quiet_since", "if_quiet_hash", "handoff", "wait", "timeout_s"}};
     Submission submission = read_submission(options, request.body, host_.node(), host_.pace());
     Waiter wanted = read_wait(options, exchange);
     if (wanted.goal == Goal::confirmed && !options.text("targets")) {
@@ -308,16 +309,16 @@ void CommandRoutes::start_waiting(const std::shared_ptr<Waiter>& waiter, Ticket 
     }
 }
 
+// A command that awaits its condition's index has no ticket to tell of until it is saved, or refused. That
+// takes a few seconds at most.
 void CommandRoutes::end_wait(const std::shared_ptr<Waiter>& waiter) {
     const std::optional<CommandReport> report = host_.command(waiter->ticket.value());
-    if (!waiter->condition || !report || !report->awaits_index) {
+    if (waiter->condition && report && report->awaits_index &&
+        report->progress.state == CommandState::saving) {
+        waiter->exchange->after(awake_period, [this, waiter] { end_wait(waiter); });
+    } else {
         answer(*waiter, true);
-        return;
     }
-    host_.soon([this, waiter](Node& node, Instant now) {
-        node.stop_holding(now, waiter->ticket.value());
-        answer(*waiter, true);
-    });
 }
 
 // False if there is nothing to say yet.

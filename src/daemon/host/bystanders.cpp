@@ -102,4 +102,26 @@ void mark_bystanders(const Submission& submission, const RosterLog& roster, Comm
     }
 }
 
+void sort_by_kinds(Submission& submission, const RosterLog& roster) {
+    std::vector<NodeId> units =
+        submission.zone.empty() ? submission.targets : roster.members(plain_name(submission.zone));
+    const Family meant = units.empty() ? Family::none : family_of_action(action_in(submission.payload));
+    if (meant == Family::none || also_speaks_to_others(submission.payload, meant)) {
+        return;
+    }
+    std::ranges::sort(units);
+    CommandUpdate progress;
+    for (const NodeId unit : units) {
+        progress.receipts.push_back({.target = unit});
+    }
+    mark_bystanders(submission, roster, progress);
+    for (const Receipt& receipt : progress.receipts) {
+        if (receipt.stands_by) {
+            submission.bystanders.push_back(receipt.target);
+        } else if (family_of_kind(roster.label_at(receipt.target, end_of_log).kind) == meant) {
+            submission.addressees.push_back(receipt.target);
+        }
+    }
+}
+
 }  // namespace emberline

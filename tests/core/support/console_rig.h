@@ -41,10 +41,14 @@ public:
                           [](const auto& record) { return record.first.starts_with(try_page_prefix); });
         }
         repeats = std::make_unique<Repeats>(log, read, TryIndex{disk.records, *writes});
-        const auto submitted_by = [this](const Entry&) { return logged_by.value_or(now); };
+        const auto submitted_by = [this](const Entry& entry) {
+            return date_of ? date_of(entry) : logged_by.value_or(now);
+        };
         OwnLog own{log,         *repeats, read, inherited, hash_at, [this] { return withholds_entries; },
                    submitted_by};
         own.former_through = [this] { return former_through; };
+        own.members = members;
+        own.knows_members = [this](const Entry&) { return static_cast<bool>(members); };
         console = std::make_unique<Console>(config.id, Recovered{disk.records, damaged}, std::move(own),
                                             *writes, Prover{config, trust}, Seed{boots});
     }
@@ -129,6 +133,8 @@ public:
     LogIndex former_through = 0;
     bool withholds_entries = false;
     std::optional<Instant> logged_by;  // when the commands in its log were submitted, at the latest
+    std::function<Instant(const Entry&)> date_of;              // the same, for each entry
+    std::function<std::vector<NodeId>(const Entry&)> members;  // of its zone; set it before a boot
     GossipStore gossip_store;
     ReceiptBoard board{gossip_store};
     std::unique_ptr<WriteQueue> writes;

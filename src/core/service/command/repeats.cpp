@@ -1,9 +1,13 @@
 #include "core/service/command/repeats.h"
 
+#include <ranges>
+
 #include "core/base/short_text.h"
+#include "core/replica/order/view.h"
 #include "core/service/admin/admin_record.h"
 #include "core/service/command/command_body.h"
 #include "core/service/command/command_pack.h"
+#include "core/service/command/countermand.h"
 
 namespace emberline {
 
@@ -14,6 +18,9 @@ using Kind = EarlierTry::Kind;
 constexpr int list_depth_max = 2;  // enough for the marks of a full queue
 
 std::vector<TryMark> marks_in(const Entry& entry) {
+    if (is_lone_countermand(entry.payload)) {
+        return countermand_in(entry).overtaken;
+    }
     return entry.overtaken.empty() ? marks_in_list(entry.payload) : entry.overtaken;
 }
 
@@ -126,6 +133,9 @@ EarlierTry Repeats::earlier_try(const Entry& entry) const {
     if (earlier.kind == Kind::none && (entry.zone || !entry.targets.empty())) {
         earlier.kind = cancellation_of(entry, *tag);
     }
+    if (earlier.kind == Kind::none && entry.stamp > 0) {
+        earlier.kind = yielding_of(entry);
+    }
     if (earlier.kind == Kind::none && log_.base.index > 0 &&
         entry.index <= log_.base.index + tries_last_entries && !(tag->is_checked && covers_base(entry))) {
         earlier.kind = Kind::unknown;
@@ -167,12 +177,49 @@ EarlierTry Repeats::first_of(const Entry& entry, const TryTag& tag) const {
 
 // What is left of a command goes after the urgent entry that named it, and must not be taken for its retry.
 Kind Repeats::cancellation_of(const Entry& entry, const TryTag& tag) const {
-    return search_urgent(mark_of(tag, entry.payload), entry.index, [&](const Entry& urgent) {
-        const bool is_spared =
-            tag.is_remainder && entry.console == urgent.console &&
-            std::ranges::find_first_of(entry.targets, urgent.targets) == entry.targets.end();
+    return search_urgent(mark_of(tag, entry.payload), entry.index, [&](const Entry& countermand) {
+        const bool is_spared = keeps_clear_of(entry, countermand);
         return is_spared ? Kind::none : Kind::cancelled;
     });
+}
+
+std::vector<Entry> Repeats::countermands_of(TryMark mark) const {
+    std::vector<Entry> found;
+    const auto collect = [&](const Entry& countermand) {
+        const bool is_new = std::ranges::count(found, countermand) == 0;
+        if (is_new) {
+            found.push_back(countermand);
+        }
+        return is_new ? Kind::cancelled : Kind::none;
+    };
+    // Each search passes over the forged ones, and ends at the next that is not.
+    std::vector<Entry> sound;
+    while (search_urgent(mark, log_.judged.index + 1, collect) == Kind::cancelled) {
+        sound.push_back(found.back());
+    }
+    return sound;
+}
+
+// A try that was stamped before this command was given is no later one, though its retry came later.
+Kind Repeats::yielding_of(const Entry& entry) const {
+    const Stamp wait = std::chrono::seconds{entry.waited_s} / stamp_tick;
+    const Stamp given_from = entry.waited_s == waited_unknown
+                                 ? 0
+                                 : entry.stamp - entry.lead.value_or(ordering::usual_lead_max) - wait;
+    for (const TryMark mark : entry.overtaken | std::views::transform(yielding_mark)) {
+        const auto weigh = [&](const Entry& later) {
+            const std::optional<TryTag> tag = try_tag_of(later);
+            const bool is_it =
+                tag && mark_of(shortened(*tag), later.payload) == mark && later.stamp >= given_from;
+            const bool all_can_check = later.proof.kind != ProofKind::macs ||
+                                       (!entry.zone && std::ranges::includes(later.targets, entry.targets));
+            return is_it && all_can_check ? if_sound(later, Kind::cancelled) : Kind::none;
+        };
+        if (const Kind kind = search(mark, entry.index, weigh).kind; kind != Kind::none) {
+            return kind;
+        }
+    }
+    return Kind::none;
 }
 
 Kind Repeats::passing_of(const Entry& entry) const {
@@ -209,9 +256,10 @@ Kind Repeats::search_urgent(TryMark mark, LogIndex end, const Weigher& weigh, in
             return search_urgent(name_of_list(urgent.payload), end, weigh, depth + 1);
         }
         // Its console signs it, since only its own targets could check MACs.
+        const Entry countermand = countermand_in(urgent);
         const bool names_it =
-            std::ranges::count(urgent.overtaken, mark) > 0 && urgent.proof.kind != ProofKind::macs;
-        return names_it ? if_sound(urgent, weigh(urgent)) : Kind::none;
+            std::ranges::count(countermand.overtaken, mark) > 0 && urgent.proof.kind != ProofKind::macs;
+        return names_it ? if_sound(urgent, weigh(countermand)) : Kind::none;
     };
     return search(mark, end, weigh_if_named).kind;
 }

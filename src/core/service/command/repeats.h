@@ -50,6 +50,8 @@ public:
     [[nodiscard]] EarlierTry before_sending(Entry entry) const;
     // The first judged entry that may say that an urgent command has passed this one.
     [[nodiscard]] std::optional<LogIndex> passed_at(const Entry& entry) const;
+    // The judged ones that cancel a command by that mark.
+    [[nodiscard]] std::vector<Entry> countermands_of(TryMark mark) const;
     [[nodiscard]] TryIndex& index() { return index_; }
 
 private:
@@ -59,9 +61,11 @@ private:
     [[nodiscard]] bool covers_base(const Entry& entry) const;
     [[nodiscard]] EarlierTry first_of(const Entry& entry, const TryTag& tag) const;
     [[nodiscard]] EarlierTry::Kind cancellation_of(const Entry& entry, const TryTag& tag) const;
+    // `cancelled` if the log has a later urgent command that it yields to.
+    [[nodiscard]] EarlierTry::Kind yielding_of(const Entry& entry) const;
     // `cancelled` if it would follow, at some unit, an urgent command that passed it.
     [[nodiscard]] EarlierTry::Kind passing_of(const Entry& entry) const;
-    // Weighs the urgent entries that have the mark, themselves or in a list.
+    // Weighs the countermands that have the mark, themselves or in a list.
     [[nodiscard]] EarlierTry::Kind search_urgent(TryMark mark, LogIndex end, const Weigher& weigh,
                                                  int depth = 0) const;
     // The first candidate of which `weigh` says anything but `none`.

@@ -83,9 +83,14 @@ TryMark passing_mark(TryMark mark) {
     return lowest_bits(~mark, retry_tag_bits_max);
 }
 
-CancelledMarks spread_marks(const std::set<TryMark>& marks) {
+std::size_t room_for_marks(const Entry& entry) {
+    const std::size_t beside_zones = (passed_by_max - entry.passed_by.size()) * overtaken_max / passed_by_max;
+    return beside_zones - entry.overtaken.size();
+}
+
+CancelledMarks spread_marks(const std::set<TryMark>& marks, std::size_t room) {
     CancelledMarks spread{{marks.begin(), marks.end()}};
-    while (spread.in_entry.size() > overtaken_max) {
+    while (spread.in_entry.size() > room) {
         const std::vector<TryMark> listed = std::exchange(spread.in_entry, {});
         for (std::size_t first = 0; first < listed.size(); first += list_marks_max) {
             spread.lists.push_back(write_list(

@@ -16,7 +16,7 @@ struct TryTag {
     std::uint64_t hash = 0;      // of the key, and the command as its client gave it
     bool is_short = false;       // only the hash's low bits travel, since the rest would take another frame
     bool is_checked = false;     // its console had read its whole log, and found no earlier try
-    bool is_remainder = false;   // an urgent command of its console's has taken some of its targets
+    bool is_remainder = false;   // an urgent command has taken some of its targets
     bool demands_proof = false;  // so an unsigned entry is no try of it
     bool operator==(const TryTag&) const = default;
 };
@@ -48,7 +48,9 @@ struct CancelledMarks {
     std::vector<TryMark> in_entry;
     std::vector<Bytes> lists;  // as payloads
 };
-[[nodiscard]] CancelledMarks spread_marks(const std::set<TryMark>& marks);
+[[nodiscard]] CancelledMarks spread_marks(const std::set<TryMark>& marks, std::size_t room);
+// How many more fit it.
+[[nodiscard]] std::size_t room_for_marks(const Entry& entry);
 // Empty if the payload is no list.
 [[nodiscard]] std::vector<TryMark> marks_in_list(ByteView payload);
 [[nodiscard]] TryMark name_of_list(ByteView payload);

@@ -62,9 +62,15 @@ struct Submission {
     std::optional<std::vector<NodeId>> named_units;
     std::vector<std::string> listed_zones;  // those zones, rising; release 3.0.0 did not save them
     std::vector<NodeId> numbered_units;     // with `by_name`: the units that it gave only by id
-    // Only if another console has passed it on: the marks of what it overtook there. It overtakes nothing
+    // Only if another console has passed it on: the marks of what it overtook there. It overtakes only those
     // here, and keeps that console's roster_number.
     std::optional<std::vector<RetryTag>> passed_marks;
+    Duration lay_unread{};                 // the part of `waited` that its host has measured itself
+    std::optional<Duration> given_within;  // for its place among the others, if `waited` says nothing of that
+    // By the roster's kinds, as its host reads its words: the targets that it is for, and the members of its
+    // zones that it is not for. Both rise.
+    std::vector<NodeId> addressees;
+    std::vector<NodeId> bystanders;
 };
 
 enum class CommandState : std::uint8_t {
@@ -125,13 +131,14 @@ struct CommandUpdate {
     bool is_conditional = false;
     bool is_repeat = false;  // the log has another try, and the above are that one's; or it has cancelled one
     bool may_be_repeat = false;  // the log before its entry has a gap
+    bool is_partial = false;     // an urgent command took targets of its entry that this console cannot name
     bool operator==(const CommandUpdate&) const = default;
 };
 
 // Never true without a receipt. An application can report "done" of an entry that it should have ignored.
 inline bool is_confirmed(const CommandUpdate& progress) {
     const bool applies = progress.verdict ? progress.verdict == Verdict::applies : !progress.is_conditional;
-    return applies && !progress.receipts.empty() &&
+    return applies && !progress.is_partial && !progress.receipts.empty() &&
            std::ranges::all_of(progress.receipts, [](const Receipt& receipt) {
                return receipt.state == ReceiptState::done || receipt.stands_by;
            });

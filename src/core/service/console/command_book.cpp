@@ -1,5 +1,6 @@
 #include "core/service/console/command_book.h"
 
+#include <ranges>
 #include <utility>
 
 #include "core/disk/records.h"
@@ -37,8 +38,8 @@ std::optional<LogIndex> index_to_tell(const CommandRecord& command) {
 
 // Another try may have reached the targets that this one lost. Only the log can rule that out.
 bool may_have_reached_all(const BookedCommand& command) {
-    return !is_first_try(command) && !command.from_format_1 && !command.saved_index &&
-           command.told != CommandState::cancelled;
+    return (!is_first_try(command) || command.was_offered) && !command.from_format_1 &&
+           !command.saved_index && command.told != CommandState::cancelled;
 }
 
 // A restart would take back a receipt that is not saved. But "done" must not stand once it is in dispute.
@@ -109,6 +110,7 @@ BookedCommand& CommandBook::add(Instant now, Submission submission) {
     while (settled_.size() > history_commands_max + kept_.size() && is_settled(settled_.front()->told)) {
         forget_oldest();
     }
+    forget_overdue();
     while (by_ticket_.contains(next_ticket_)) {
         ++next_ticket_;
     }
@@ -117,9 +119,6 @@ BookedCommand& CommandBook::add(Instant now, Submission submission) {
     command.progress.ticket = next_ticket_++;
     for (const NodeId target : submission.targets) {
         command.progress.receipts.push_back({.target = target});
-    }
-    if (submission.passed_marks) {
-        command.overtaken.insert(submission.passed_marks->begin(), submission.passed_marks->end());
     }
     command.submission = std::move(submission);
     command.submitted = now;
@@ -135,6 +134,9 @@ BookedCommand& CommandBook::insert(BookedCommand command) {
     kept.saved_verdict = kept.progress.verdict;
     kept.progress.is_conditional = kept.submission.if_quiet_since.has_value();
     by_ticket_[kept.progress.ticket] = &kept;
+    if (kept.submission.urgent && !kept.submission.targets.empty()) {
+        urgent_[sequence] = &kept;
+    }
     if (has_key(kept)) {
         by_retry_key_.emplace(plain_key(kept.submission.retry_key), &kept);
     }
@@ -153,6 +155,45 @@ void CommandBook::forget_oldest() {
         settled_.push_back(&command);
         return;
     }
+    if (!bears_on_a_countermand(command)) {
+        forget(command);
+    } else {
+        (command.submission.urgent ? overdue_urgent_ : overdue_routine_).push_back(&command);
+    }
+}
+
+// An urgent one does while an older command is open, or the log lacks a countermand from its time on. So does
+// any that such a countermand may have to name.
+bool CommandBook::bears_on_a_countermand(const BookedCommand& command) const {
+    const auto is_open = [](const BookedCommand& older) {
+        return !is_settled(older.progress.state) && !older.submission.targets.empty();
+    };
+    const auto is_owed = [](const BookedCommand* urgent) {
+        return urgent->claim == Claim::undecided || urgent->claim == Claim::standing;
+    };
+    const std::ranges::subrange older{commands_.begin(), commands_.find(command.sequence)};
+    const std::ranges::subrange later{urgent_.upper_bound(command.sequence), urgent_.end()};
+    if (command.claim != Claim::none &&
+        (is_owed(&command) || std::ranges::any_of(older | std::views::values, is_open))) {
+        return true;
+    }
+    return has_key(command) && !command.progress.index && !command.submission.targets.empty() &&
+           std::ranges::any_of(later | std::views::values, is_owed);
+}
+
+void CommandBook::forget_overdue() {
+    for (; !overdue_urgent_.empty() && !bears_on_a_countermand(*overdue_urgent_.front());
+         overdue_urgent_.pop_front()) {
+        forget(*overdue_urgent_.front());
+    }
+    for (; !overdue_routine_.empty() &&
+           (commands_.size() >= commands_known_max || !bears_on_a_countermand(*overdue_routine_.front()));
+         overdue_routine_.pop_front()) {
+        forget(*overdue_routine_.front());
+    }
+}
+
+void CommandBook::forget(BookedCommand& command) {
     writes_.erase(command_key(command.progress.ticket));
     erase(command);
 }
@@ -168,6 +209,7 @@ void CommandBook::erase(BookedCommand& command) {
         take_out(by_retry_key_, plain_key(command.submission.retry_key), command);
     }
     by_ticket_.erase(command.progress.ticket);
+    urgent_.erase(command.sequence);
     commands_.erase(commands_.find(command.sequence));
 }
 
@@ -185,6 +227,7 @@ void CommandBook::set_id(BookedCommand& command, std::optional<CommandId> id) {
 void CommandBook::set_state(BookedCommand& command, CommandState state) {
     if (is_settled(state) && !is_settled(command.progress.state)) {
         settled_.push_back(&command);
+        command.ended_at = next_sequence();
     }
     command.progress.state = state;
     const WriteId write = writes_.put(command_key(command.progress.ticket), encode_command(command));

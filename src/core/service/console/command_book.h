@@ -22,12 +22,8 @@ struct BookedCommand : CommandRecord {
     std::optional<Admissions::Moment> offered;  // when another console was last given a try of it
     // An entry with no tag may be this command's. That is so of any whose doubt is older than this boot.
     bool has_lookalike = false;
-    // The targets of urgent commands that passed this one to a zone, which by the roster are no members.
-    std::set<NodeId> strangers;
-    std::vector<Ticket> countermands;  // urgent commands that overtake it if its stamp proves void
-    std::vector<Ticket> passers;       // and those that then only pass it
-    std::set<TryMark> overtaken;       // by this one, which is urgent
-    std::size_t marks_listed = 0;      // how many of those it has put into lists
+    std::set<TryMark> overtaken;   // by this one, which is urgent
+    std::size_t marks_listed = 0;  // how many of those it has put into lists
 };
 
 // A console's commands, open and lately settled: it finds them, saves them and tells their senders.
@@ -51,6 +47,10 @@ public:
     [[nodiscard]] std::vector<BookedCommand*> find_stamped(Stamp stamp) const;
     [[nodiscard]] std::map<std::uint64_t, BookedCommand>& by_sequence() { return commands_; }
     [[nodiscard]] const std::map<std::uint64_t, BookedCommand>& by_sequence() const { return commands_; }
+    // The urgent ones that have targets, by sequence.
+    [[nodiscard]] const std::map<std::uint64_t, BookedCommand*>& urgent() const { return urgent_; }
+    // How many of those it keeps past its limit, since they still bear on other commands.
+    [[nodiscard]] std::size_t overdue_urgent() const { return overdue_urgent_.size(); }
     [[nodiscard]] std::uint64_t next_sequence() const;
     // The index of the last entry that this disk has stamped and remembers; 0 for none.
     [[nodiscard]] LogIndex newest_stamped_entry() const;
@@ -73,6 +73,9 @@ private:
 
     BookedCommand& insert(BookedCommand command);
     void forget_oldest();
+    void forget_overdue();
+    void forget(BookedCommand& command);
+    [[nodiscard]] bool bears_on_a_countermand(const BookedCommand& command) const;
     void erase(BookedCommand& command);
 
     WriteQueue& writes_;
@@ -83,6 +86,10 @@ private:
     // A command in doubt may share its stamp with a later one.
     std::multimap<Stamp, BookedCommand*> by_stamp_;
     std::deque<BookedCommand*> settled_;  // oldest first
+    std::map<std::uint64_t, BookedCommand*> urgent_;
+    // Past the limit, and so no longer in `settled_`.
+    std::deque<BookedCommand*> overdue_urgent_;
+    std::deque<BookedCommand*> overdue_routine_;
     std::vector<Ticket> kept_;
     std::deque<Untold> untold_;
     std::vector<CommandUpdate> updates_;

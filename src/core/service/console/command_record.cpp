@@ -13,7 +13,8 @@ namespace {
 constexpr unsigned receipt_bits = 2;
 // A sequence that cannot be. What disk format 4 has added follows it, and then the true one.
 constexpr std::uint64_t format_4_mark = ticket_max + 1;
-constexpr std::uint64_t extras_mark = ticket_max + 2;  // likewise, before that
+constexpr std::uint64_t extras_mark = ticket_max + 2;      // likewise, before that
+constexpr std::uint64_t precedence_mark = ticket_max + 3;  // and before that
 
 // Both map "nothing" to 0.
 template <typename Value>
@@ -276,6 +277,32 @@ void set_targets(Entry& entry, const Submission& submission, std::vector<NodeId>
     }
 }
 
+// What disk format 5 keeps, so that a later boot can tell what an urgent command overtakes.
+Bytes encode_precedence(const CommandRecord& record) {
+    BitWriter out;
+    out.number(static_cast<std::uint64_t>(record.claim));
+    out.flag(record.has_latecomers);
+    out.flag(record.was_offered);
+    out.flag(record.progress.is_partial);
+    out.number(record.ended_at);
+    write_list(out, std::optional{record.submission.addressees}, node_bits);
+    write_list(out, std::optional{record.submission.bystanders}, node_bits);
+    return std::move(out).take();
+}
+
+bool decode_precedence(ByteView bytes, CommandRecord& record) {
+    BitReader in{bytes};
+    record.claim = static_cast<Claim>(in.number_up_to(static_cast<std::uint64_t>(Claim::logged)));
+    record.has_latecomers = in.flag();
+    record.was_offered = in.flag();
+    record.progress.is_partial = in.flag();
+    record.ended_at = in.number_up_to(ticket_max);
+    for (std::vector<NodeId>* units : {&record.submission.addressees, &record.submission.bystanders}) {
+        *units = read_list<NodeId>(in, units_max, node_bits).value_or(std::vector<NodeId>{});
+    }
+    return in.ok();
+}
+
 }  // namespace
 
 std::string command_key(Ticket ticket) {
@@ -312,6 +339,10 @@ bool decode_extras(ByteView bytes, Submission& submission) {
 
 Bytes encode_command(const CommandRecord& record) {
     BitWriter out;
+    if (!record.submission.targets.empty()) {
+        out.number(precedence_mark);
+        out.blob(encode_precedence(record));
+    }
     if (record.submission.named_units || record.submission.passed_marks || has_wording(record.submission)) {
         out.number(extras_mark);
         out.blob(encode_extras(record.submission));
@@ -337,11 +368,11 @@ std::optional<CommandRecord> decode_command(ByteView bytes) {
     BitReader in{bytes};
     std::array<bool, 5> flags{};
     AdminNumber roster_number = 0;
-    ByteView extras;
-    if (BitReader{in}.number() == extras_mark) {
-        std::ignore = in.number();
-        extras = in.blob();
-    }
+    const auto part_after = [&](std::uint64_t mark) {
+        return BitReader{in}.number() == mark && in.number() == mark ? in.blob() : ByteView{};
+    };
+    const ByteView precedence = part_after(precedence_mark);
+    const ByteView extras = part_after(extras_mark);
     const bool is_of_format_4 = BitReader{in}.number() == format_4_mark;
     if (is_of_format_4) {
         std::ignore = in.number();
@@ -363,7 +394,8 @@ std::optional<CommandRecord> decode_command(ByteView bytes) {
     if (!record.from_format_1 && !decode_additions(additions, record)) {
         return std::nullopt;
     }
-    if (!extras.empty() && !decode_extras(extras, record.submission)) {
+    if ((!extras.empty() && !decode_extras(extras, record.submission)) ||
+        (!precedence.empty() && !decode_precedence(precedence, record))) {
         return std::nullopt;
     }
     const CommandState state = record.progress.state;

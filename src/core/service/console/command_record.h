@@ -10,6 +10,15 @@ inline constexpr std::string_view command_key_prefix = "console/command/";
 inline constexpr unsigned console_stamp_order = 0;  // of a CommandId in these records
 inline constexpr Ticket ticket_max = (Ticket{1} << 53U) - 1;
 
+// How far an urgent command has got with the older ones.
+enum class Claim : std::uint8_t {
+    none,
+    undecided,  // it may yet be refused, or prove a retry
+    standing,
+    dormant,  // it has ended in no log, and has more to name if another try of it gets there
+    logged,   // its countermand is, or is booked as a command of its own
+};
+
 struct CommandRecord {
     std::uint64_t sequence = 0;  // its place among this console's submissions
     Submission submission;
@@ -19,6 +28,10 @@ struct CommandRecord {
     std::optional<Stamp> came_at;  // mesh time was no earlier when it came; only if a restart would send it
     bool is_judged = false;        // the log has said whether its entry is a repeat
     bool seems_new = false;        // so its index is told before that
+    Claim claim = Claim::none;
+    bool has_latecomers = false;  // it has overtaken commands that came too late for its entry to name them
+    bool was_offered = false;     // to another console
+    std::uint64_t ended_at = 0;   // the sequence that was next when it settled
 };
 
 [[nodiscard]] inline bool has_key(const CommandRecord& command) {

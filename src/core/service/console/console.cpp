@@ -31,16 +31,40 @@ void set_targets(BookedCommand& command, std::vector<NodeId> targets) {
     command.submission.targets = std::move(targets);
 }
 
+bool is_remainder(const Entry& entry) {
+    return try_tag_of(entry).value_or(TryTag{}).is_remainder;
+}
+
+std::set<NodeId> units_countermanded(const Entry& entry, const OwnLog& log) {
+    std::set<NodeId> units;
+    if (!entry.by_name || !is_remainder(entry)) {
+        return units;
+    }
+    for (const Entry& each : log.repeats.countermands_of(mark_of(try_tag_of(entry).value(), entry.payload))) {
+        std::ranges::copy(each.zone && log.knows_members(each) ? log.members(each) : each.targets,
+                          std::inserter(units, units.end()));
+    }
+    return units;
+}
+
 // Its words may have meant other units when the try that counts was given.
-void take_meaning_from(const Entry& entry, BookedCommand& command) {
+// Of those that the entry lacks, it keeps the ones that an urgent command is known to have taken.
+void take_meaning_from(const Entry& entry, BookedCommand& command, const std::set<NodeId>& taken) {
     Submission& submission = command.submission;
-    const std::optional<TryTag> tag = try_tag_of(entry);
-    const bool is_whole = entry.by_name && tag && !tag->is_remainder;
-    if (!is_whole && std::ranges::includes(submission.targets, entry.targets)) {
+    if (!(entry.by_name && try_tag_of(entry)) && std::ranges::includes(submission.targets, entry.targets)) {
         return;
     }
-    set_targets(command, entry.targets);
-    if (submission.named_units && !listed_zones(entry).empty()) {
+    std::set<NodeId> targets{entry.targets.begin(), entry.targets.end()};
+    for (const Receipt& receipt : command.progress.receipts) {
+        if (is_remainder(entry) &&
+            (receipt.state == ReceiptState::cancelled || taken.contains(receipt.target))) {
+            targets.insert(receipt.target);
+        }
+    }
+    command.progress.is_partial =
+        is_remainder(entry) && !entry.zone && targets.size() == entry.targets.size();
+    set_targets(command, {targets.begin(), targets.end()});
+    if (!listed_zones(entry).empty()) {
         submission.named_units = entry.targets;
         std::erase_if(*submission.named_units, [&](NodeId unit) { return is_reached_by_zone(entry, unit); });
     }
@@ -132,7 +156,8 @@ std::optional<SubmitResult> Console::answer_retry(Instant now, const Submission&
                 fmt::format("this retry key may belong to entry {}, which is being refilled", earlier.index));
         }
         if (earlier.kind == EarlierTry::Kind::logged ||
-            (earlier.kind == EarlierTry::Kind::cancelled && !has_failed)) {
+            (earlier.kind == EarlierTry::Kind::cancelled && !has_failed &&
+             !queue_.log_leaves_a_target(submission))) {
             const bool was_in_doubt = has_failed && booked->progress.state == CommandState::in_doubt;
             BookedCommand& command =
                 was_in_doubt ? *book_.find(booked->progress.ticket) : book_.add(now, submission);
@@ -270,7 +295,7 @@ void Console::note_entry(BookedCommand& command, const Entry& entry, std::option
         if (entry.zone && log_.members) {
             set_targets(command, log_.members(entry));
         } else {
-            take_meaning_from(entry, command);
+            take_meaning_from(entry, command, units_countermanded(entry, log_));
         }
         take_targets_from(entry, progress);
         keep_deliveries(before, progress.receipts);

@@ -12,7 +12,9 @@ using Kind = EarlierTry::Kind;
 
 TryTag Deduplicator::tag_of(const CommandRecord& command) const {
     TryTag tag = emberline::tag_of(command.submission, self_, command.progress.ticket);
-    tag.is_remainder = command.progress.cancelled_by.has_value();
+    tag.is_remainder =
+        command.progress.cancelled_by ||
+        std::ranges::count(command.progress.receipts, ReceiptState::cancelled, &Receipt::state) > 0;
     tag.demands_proof = command.submission.demands_proof && command.submission.targets.empty();
     return tag;
 }
@@ -55,7 +57,19 @@ bool Deduplicator::is_entry_of(const CommandRecord& command, const Entry& entry)
                                                   *entry.retry_tag) > 0;
 }
 
-EarlierTry Deduplicator::earlier_try(const CommandRecord& command) const {
+std::vector<Entry> Deduplicator::countermands_of(const CommandRecord& command) const {
+    std::set<TryMark> marks;
+    if (!command.submission.targets.empty()) {
+        add_marks(command, marks);
+    }
+    std::vector<Entry> countermands;
+    for (const TryMark mark : marks) {
+        std::ranges::move(log_.repeats.countermands_of(mark), std::back_inserter(countermands));
+    }
+    return countermands;
+}
+
+EarlierTry Deduplicator::earlier_try(const CommandRecord& command, const Entry* clear) const {
     const Submission& submission = command.submission;
     const TryTag tag = tag_of(command);
     if (!submission.address_fault.empty()) {  // its names meant something when it was first sent
@@ -67,10 +81,10 @@ EarlierTry Deduplicator::earlier_try(const CommandRecord& command) const {
     if (const EarlierTry former = former_try(command); former.kind != Kind::none) {
         return former;
     }
-    Entry next = entry_of(submission);
-    next.targets = tag.is_remainder && !next.zone && !remaining_targets(command).empty()
-                       ? remaining_targets(command)
-                       : next.targets;
+    Entry next = clear != nullptr ? *clear : entry_of(submission);
+    if (clear == nullptr && tag.is_remainder && !remaining_targets(command).empty()) {
+        next = entry_of(command);
+    }
     next.console = self_;
     next.retry_tag = packed(tag);
     return log_.repeats.before_sending(std::move(next));

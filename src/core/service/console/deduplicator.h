@@ -11,8 +11,11 @@ class Deduplicator {
 public:
     Deduplicator(NodeId self, const OwnLog& log) : self_(self), log_(log) {}
 
-    // `none` only if this console has read its whole log.
-    [[nodiscard]] EarlierTry earlier_try(const CommandRecord& command) const;
+    // `none` only if this console has read its whole log. `clear` is its entry, once that has been kept
+    // clear.
+    [[nodiscard]] EarlierTry earlier_try(const CommandRecord& command, const Entry* clear = nullptr) const;
+    [[nodiscard]] std::vector<Entry> countermands_of(const CommandRecord& command) const;
+    [[nodiscard]] bool is_own(const Entry& entry) const { return entry.console == self_; }
     // Among the judged entries of earlier releases alone.
     [[nodiscard]] EarlierTry former_try(const CommandRecord& command) const;
     // The newest index that may hold a try from an earlier release, though former_try() cannot find one: an

@@ -4,251 +4,382 @@
 #include <utility>
 
 #include "core/service/command/address.h"
+#include "core/service/command/command_body.h"
+#include "core/service/command/countermand.h"
 
 namespace emberline {
 
 namespace {
 
-bool is_to_zone(const BookedCommand& command) {
+// These leave half of an entry's marks to its own countermand.
+constexpr std::size_t clearances_max = 24;
+constexpr std::size_t yielding_marks_max = 8;
+// Of commands that had ended before the urgent one came, and share no target with it. After an overload there
+// are thousands, and each urgent command would wait for its lists of them.
+constexpr std::size_t ended_and_passed_max = 16;
+
+bool is_to_zone(const CommandRecord& command) {
     return !command.submission.zone.empty();
 }
 
-bool can_be_passed(const BookedCommand& command) {
-    return !command.submission.urgent && !command.submission.targets.empty();
-}
-
-bool is_taken(const Receipt& receipt, const BookedCommand& urgent) {
-    return receipt.state != ReceiptState::cancelled &&
-           std::ranges::binary_search(urgent.submission.targets, receipt.target);
-}
-
-bool shares_a_target(const BookedCommand& routine, const BookedCommand& urgent) {
-    return std::ranges::any_of(routine.progress.receipts,
-                               [&](const Receipt& receipt) { return is_taken(receipt, urgent); });
-}
-
-// The roster may yet put any unit in a zone.
-bool may_change(const BookedCommand& routine, const BookedCommand& urgent) {
-    return shares_a_target(routine, urgent) || (is_to_zone(routine) && !is_to_zone(urgent));
-}
-
 // Another try of it goes by the roster of its own time.
-bool may_come_to_share(const BookedCommand& routine, const BookedCommand& urgent) {
-    return is_to_zone(routine) || routine.submission.by_name || is_to_zone(urgent);
+bool may_come_to_share(const BookedCommand& command, const BookedCommand& urgent) {
+    return is_to_zone(command) || command.submission.by_name || is_to_zone(urgent);
 }
 
-void note_strangers(BookedCommand& routine, const BookedCommand& urgent) {
-    if (!is_to_zone(routine) || is_to_zone(urgent)) {
-        return;
+bool is_open(Claim claim) {
+    return claim == Claim::undecided || claim == Claim::standing;
+}
+
+bool binds(const Passer& passer, const BookedCommand& command) {
+    const BookedCommand& urgent = passer.urgent;
+    if (!command.submission.urgent) {
+        return urgent.claim >= Claim::standing;
     }
-    for (const NodeId target : urgent.submission.targets) {
-        // One more than can travel is enough to show that they cannot.
-        if (!std::ranges::binary_search(routine.submission.targets, target) &&
-            routine.strangers.size() <= zone_exceptions_max) {
-            routine.strangers.insert(target);
-        }
-    }
+    const CommandState state = urgent.progress.state;
+    const bool is_ahead = state == CommandState::pending || state == CommandState::accepted ||
+                          (!is_settled(state) && urgent.sequence < command.sequence);
+    return passer.index || (is_ahead && urgent.claim >= Claim::standing);
+}
+
+// If a countermand has voided its entry, what is left of it may still come.
+bool is_in_log(const BookedCommand& command) {
+    const CommandUpdate& progress = command.progress;
+    return progress.index && !(progress.is_repeat && progress.verdict == Verdict::overridden);
 }
 
 // False if it has none left.
-bool take_targets(BookedCommand& routine, const BookedCommand& urgent) {
-    std::vector<Receipt>& receipts = routine.progress.receipts;
+bool cancel_targets(CommandRecord& command, const auto& is_taken) {
+    std::vector<Receipt>& receipts = command.progress.receipts;
     for (Receipt& receipt : receipts) {
-        receipt.state = is_taken(receipt, urgent) ? ReceiptState::cancelled : receipt.state;
+        receipt.state = is_taken(receipt.target) ? ReceiptState::cancelled : receipt.state;
     }
     // A condition speaks of all its targets, and the urgent command breaks it. A command to a zone can leave
     // out only so many members.
-    const std::size_t left = remaining_targets(routine).size();
-    if (routine.submission.if_quiet_since || left == 0 ||
-        (is_to_zone(routine) && receipts.size() - left > exceptions_max(routine.submission))) {
-        withdraw_all_targets(routine);
+    const std::size_t left = remaining_targets(command).size();
+    if (command.submission.if_quiet_since || left == 0 ||
+        (is_to_zone(command) && receipts.size() - left > exceptions_max(command.submission))) {
+        withdraw_all_targets(command);
         return false;
     }
     return true;
+}
+
+void rest_on_roster(Entry& entry, const BookedCommand& command, NameCode zone) {
+    if (std::ranges::count(entry.passed_by, zone) == 0) {
+        entry.passed_by.push_back(zone);
+    }
+    entry.roster_number = command.submission.roster_number;
+}
+
+// The roster may yet put any unit in its zone.
+void leave_out(const std::set<NodeId>& strangers, const BookedCommand& command, Entry& entry) {
+    std::vector<NodeId>& except = entry.zone.value().except;
+    if (except.size() + strangers.size() <= exceptions_max(command.submission)) {
+        except.insert(except.end(), strangers.begin(), strangers.end());
+        std::ranges::sort(except);
+    } else {
+        // No zone has that name. But any that has passed it has it overridden if its own gains a member.
+        rest_on_roster(entry, command, code_of(""));
+    }
 }
 
 }  // namespace
 
-void withdraw_all_targets(BookedCommand& routine) {
-    for (Receipt& receipt : routine.progress.receipts) {
+void withdraw_all_targets(CommandRecord& command) {
+    for (Receipt& receipt : command.progress.receipts) {
         receipt.state = ReceiptState::cancelled;
     }
 }
 
-// One that expired on its way here does nothing to a command that was given during its wait.
-bool Overtaker::is_older(const BookedCommand& routine, const BookedCommand& urgent) const {
-    constexpr std::chrono::seconds dating_error_max{2};  // of two that have waited in one queue
-    return can_be_passed(routine) && routine.sequence < urgent.sequence &&
-           !(line_.expired_on_its_way(urgent) &&
-             line_.given_at(routine) > line_.given_at(urgent).value() + dating_error_max);
-}
-
-void Overtaker::mark(const BookedCommand& routine, BookedCommand& urgent) const {
-    if (shares_a_target(routine, urgent)) {
-        tries_.add_marks(routine, urgent.overtaken);
-    } else if (routine.progress.cancelled_by != urgent.progress.ticket &&
-               may_come_to_share(routine, urgent)) {
-        tries_.add_passing_marks(routine, urgent.overtaken);
+Overtaker::Overtaker(CommandBook& book, const WaitingLine& line, const OwnLog& log, const Deduplicator& tries)
+    : book_(book), line_(line), log_(log), tries_(tries) {
+    for (const auto& [sequence, urgent] : book_.urgent()) {
+        if (urgent->claim == Claim::none && !is_settled(urgent->progress.state)) {
+            claim(*urgent);  // an earlier release took it
+        } else if (is_open(urgent->claim)) {
+            open_[sequence] = urgent->progress.ticket;
+        } else if (urgent->claim == Claim::dormant) {
+            dormant_.push_back(urgent->progress.ticket);
+        }
     }
 }
 
 void Overtaker::claim(BookedCommand& command) {
-    if (command.submission.urgent && !command.submission.targets.empty() &&
-        !command.submission.passed_marks) {
-        claims_.insert(command.progress.ticket);
-        mark_claimed(command);  // some may expire while they are held
+    if (book_.urgent().contains(command.sequence)) {
+        command.claim = Claim::undecided;
+        open_[command.sequence] = command.progress.ticket;
     }
 }
 
-void Overtaker::mark_claimed(BookedCommand& urgent) const {
-    if (!claims_.contains(urgent.progress.ticket)) {
+std::vector<BookedCommand*> Overtaker::open_claims() {
+    std::erase_if(open_, [this](const auto& claim) { return book_.find(claim.second) == nullptr; });
+    std::vector<BookedCommand*> claims;
+    for (const Ticket ticket : open_ | std::views::values) {
+        claims.push_back(book_.find(ticket));
+    }
+    return claims;
+}
+
+void Overtaker::close_claim(BookedCommand& urgent, Claim ending) {
+    urgent.claim = ending;
+    urgent.has_latecomers = false;
+    open_.erase(urgent.sequence);
+}
+
+void Overtaker::wake_claims() {
+    if (std::exchange(woken_at_, log_.state.judged.index) == log_.state.judged.index) {
         return;
     }
-    for (const BookedCommand* const routine : line_) {
-        if (is_older(*routine, urgent)) {
-            mark(*routine, urgent);
+    std::erase_if(dormant_, [this](Ticket ticket) {
+        BookedCommand* const urgent = book_.find(ticket);
+        if (urgent != nullptr && urgent->claim == Claim::dormant && precedence_.passer(*urgent).index) {
+            urgent->claim = Claim::standing;
+            open_[urgent->sequence] = ticket;
         }
-    }
-}
-
-std::vector<TryMark> Overtaker::marks_to_pass(BookedCommand urgent,
-                                              const std::deque<BookedCommand*>& stamped) const {
-    for (const BookedCommand* const routine : stamped) {
-        if (std::ranges::count(routine->countermands, urgent.progress.ticket) > 0 ||
-            std::ranges::count(routine->passers, urgent.progress.ticket) > 0) {
-            mark(*routine, urgent);
-        }
-    }
-    return {urgent.overtaken.begin(), urgent.overtaken.end()};
-}
-
-bool Overtaker::finds_older(const BookedCommand& urgent, const std::deque<BookedCommand*>& stamped) const {
-    const auto is_one = [&](const BookedCommand* routine) {
-        return is_older(*routine, urgent) && may_change(*routine, urgent);
-    };
-    return std::ranges::any_of(line_, is_one) || std::ranges::any_of(stamped, is_one);
-}
-
-bool Overtaker::holds(const BookedCommand& routine) const {
-    return std::ranges::any_of(claims_, [&](Ticket claim) {
-        const BookedCommand* const urgent = book_.find(claim);
-        return urgent != nullptr && is_older(routine, *urgent) &&
-               (is_to_zone(*urgent) || may_change(routine, *urgent));
+        return urgent == nullptr || urgent->claim != Claim::dormant;
     });
 }
 
-// Older urgent commands go before this one anyway.
-std::vector<BookedCommand*> Overtaker::carry_out(BookedCommand& urgent,
-                                                 const std::deque<BookedCommand*>& stamped) {
-    const Ticket ticket = urgent.progress.ticket;
-    if (is_to_zone(urgent)) {
-        Countermand& newest = countermanded_zones_[code_of(urgent.submission.zone)];
-        newest = std::max(newest, {urgent.sequence, ticket});
+bool Overtaker::holds(const BookedCommand& routine) const {
+    return !routine.submission.urgent && std::ranges::any_of(open_ | std::views::values, [&](Ticket claim) {
+        const BookedCommand* const urgent = book_.find(claim);
+        return urgent != nullptr && urgent->claim == Claim::undecided &&
+               (is_to_zone(*urgent) || is_to_zone(routine) ||
+                takes_a_target(urgent->submission, routine.submission)) &&
+               precedence_.is_older(routine, {.urgent = *urgent, .given_from = line_.placed_at(*urgent)});
+    });
+}
+
+bool Overtaker::take_targets(BookedCommand& command, Ticket urgent_ticket) {
+    BookedCommand& urgent = *book_.find(urgent_ticket);
+    const auto is_taken = [&](NodeId unit) {
+        return takes_unit(urgent.submission, command.submission, unit);
+    };
+    if (std::ranges::none_of(remaining_targets(command), is_taken)) {
+        return true;
     }
-    std::vector<Ticket>& overtook = urgent.progress.overtook;
-    const std::size_t named_before = overtook.size();
-    std::vector<BookedCommand*> cancelled;
-    for (BookedCommand* const routine : line_) {
-        if (!is_older(*routine, urgent)) {
-            continue;
-        }
-        note_strangers(*routine, urgent);
-        mark(*routine, urgent);
-        if (!shares_a_target(*routine, urgent)) {
-            continue;
-        }
-        routine->progress.cancelled_by = ticket;
-        if (overtook.size() < overtaken_named_max) {
-            overtook.push_back(routine->progress.ticket);
-        }
-        take_targets(*routine, urgent) ? book_.save(*routine) : cancelled.push_back(routine);
+    command.progress.cancelled_by = urgent_ticket;
+    const bool is_latecomer = command.sequence > urgent.sequence && has_key(command) &&
+                              urgent.progress.state >= CommandState::pending;
+    if (is_latecomer) {
+        urgent.has_latecomers = true;
+        urgent.claim = std::min(urgent.claim, Claim::standing);
+        open_[urgent.sequence] = urgent_ticket;
     }
-    for (BookedCommand* const routine : stamped) {
-        if (is_older(*routine, urgent)) {
-            (may_change(*routine, urgent) ? routine->countermands : routine->passers).push_back(ticket);
-        }
+    const bool is_listed = urgent.progress.overtook.size() < overtaken_named_max;
+    if (is_listed) {
+        urgent.progress.overtook.push_back(command.progress.ticket);
     }
-    if (overtook.size() > named_before) {
+    if (is_listed || is_latecomer) {
         book_.save(urgent);
+    }
+    const bool has_some_left = cancel_targets(command, is_taken);
+    if (has_some_left) {
+        book_.save(command);
+    }
+    return has_some_left;
+}
+
+std::vector<BookedCommand*> Overtaker::carry_out(BookedCommand& urgent) {
+    urgent.claim = Claim::standing;
+    const Passer passer = precedence_.passer(urgent);
+    std::vector<BookedCommand*> cancelled;
+    for (BookedCommand* const command : line_) {
+        if (binds(passer, *command) && precedence_.is_older(*command, passer) &&
+            !take_targets(*command, urgent.progress.ticket)) {
+            cancelled.push_back(command);
+        }
     }
     return cancelled;
 }
 
-void Overtaker::mark_for_countermands(const BookedCommand& routine) {
-    std::vector<Ticket> tickets = routine.countermands;
-    tickets.insert(tickets.end(), routine.passers.begin(), routine.passers.end());
-    for (const Ticket ticket : tickets) {
-        if (BookedCommand* const urgent = book_.find(ticket)) {
-            mark(routine, *urgent);
-        }
-    }
+std::vector<Passer> Overtaker::binding_passers(const BookedCommand& command) const {
+    std::vector<Passer> binding;
+    std::ranges::copy_if(precedence_.passers_of(command), std::back_inserter(binding),
+                         [&](const Passer& passer) { return binds(passer, command); });
+    return binding;
 }
 
-bool Overtaker::renew_claims_on(BookedCommand& routine) {
-    const std::vector<Ticket> countermands = std::exchange(routine.countermands, {});
-    const auto is_forgotten = [this](Ticket urgent) { return book_.find(urgent) == nullptr; };
-    if (const auto lost = std::ranges::find_if(countermands, is_forgotten); lost != countermands.end()) {
-        routine.progress.cancelled_by = *lost;
-        withdraw_all_targets(routine);
-        return false;
+std::vector<Entry> Overtaker::logged_countermands(const CommandRecord& command,
+                                                  const std::vector<Passer>& own) const {
+    std::vector<Entry> countermands = tries_.countermands_of(command);
+    for (const Passer& passer : own) {
+        std::erase_if(countermands, [&](const Entry& countermand) {
+            return takes_a_target(passer.urgent.submission, command.submission) &&
+                   clearance_of(countermand) == clearance_of(entry_of(passer.urgent.submission));
+        });
     }
-    claims_.insert(countermands.begin(), countermands.end());
+    return countermands;
+}
+
+bool Overtaker::take_units(CommandRecord& command, const std::vector<Entry>& countermands) const {
+    return std::ranges::all_of(countermands, [&](const Entry& countermand) {
+        if (countermand.zone && !log_.knows_members(countermand)) {
+            return false;
+        }
+        const std::vector<NodeId> units = countermand.zone ? log_.members(countermand) : countermand.targets;
+        return cancel_targets(command, [&](NodeId unit) { return std::ranges::count(units, unit) > 0; });
+    });
+}
+
+bool Overtaker::log_leaves_a_target(CommandRecord command) const {
+    return take_units(command, tries_.countermands_of(command));
+}
+
+// One of which the log leaves nothing stays whole, and ends as a retry that the log has cancelled.
+bool Overtaker::make_way(BookedCommand& command) {
+    const std::vector<Passer> passers = binding_passers(command);
+    for (const Passer& passer : passers | std::views::reverse) {
+        if (!take_targets(command, passer.urgent.progress.ticket)) {
+            return false;
+        }
+    }
+    if (const std::vector<Entry> logged = logged_countermands(command, passers); !logged.empty()) {
+        CommandRecord rest = static_cast<const CommandRecord&>(command);
+        if (take_units(rest, logged) && rest.progress.receipts != command.progress.receipts) {
+            command.progress.receipts = std::move(rest.progress.receipts);
+            book_.save(command);
+        }
+    }
     return true;
 }
 
-// A command remembers only the last urgent one that took its targets, and an urgent one only the first few.
-// Nothing says which ones it passed, so it names all that it may have.
-void Overtaker::recall(BookedCommand& urgent) const {
-    const std::vector<Ticket>& overtook = urgent.progress.overtook;
-    if (!urgent.submission.urgent || urgent.submission.targets.empty()) {
-        return;
-    }
-    const auto was_taken = [&](const Receipt& receipt) {
-        return receipt.state == ReceiptState::cancelled &&
-               std::ranges::binary_search(urgent.submission.targets, receipt.target);
-    };
-    for (const auto& [sequence, command] : book_.by_sequence()) {
-        const BookedCommand* const last = book_.find(command.progress.cancelled_by.value_or(0));
-        const bool may_have_lost_to_both = last != nullptr && last->sequence > urgent.sequence &&
-                                           sequence < urgent.sequence &&
-                                           std::ranges::any_of(command.progress.receipts, was_taken);
-        if (!overtook.empty() && (last == &urgent || may_have_lost_to_both ||
-                                  std::ranges::count(overtook, command.progress.ticket) > 0)) {
-            tries_.add_marks(command, urgent.overtaken);
-        } else if (sequence < urgent.sequence && can_be_passed(command) && !command.progress.index &&
-                   !remaining_targets(command).empty() && !shares_a_target(command, urgent)) {
-            mark(command, urgent);
+std::vector<TryMark> Overtaker::yielding_marks(const BookedCommand& command) const {
+    std::vector<TryMark> marks;
+    for (const Passer& passer :
+         command.submission.urgent ? precedence_.passers_of(command) : std::vector<Passer>{}) {
+        const BookedCommand& later = passer.urgent;
+        if (has_key(later) && !binds(passer, command) && marks.size() < yielding_marks_max &&
+            takes_a_target(later.submission, command.submission)) {
+            marks.push_back(
+                yielding_mark(mark_of(shortened(tries_.tag_of(later)), later.submission.payload)));
         }
     }
+    return marks;
 }
 
-bool Overtaker::keep_clear(BookedCommand& routine, Entry& entry) const {
-    if (routine.submission.urgent || routine.submission.targets.empty()) {
-        return true;
-    }
-    for (const auto& [zone, urgent] : countermanded_zones_) {
-        if (urgent.sequence > routine.sequence) {
-            entry.passed_by.push_back(zone);
-            entry.roster_number = routine.submission.roster_number;
+bool Overtaker::keep_clear(BookedCommand& command, Entry& entry) const {
+    const std::vector<Passer> passers = binding_passers(command);
+    const std::vector<NodeId> left = remaining_targets(command);
+    std::set<NodeId> strangers;
+    std::set<TryMark> clearances;
+    const auto note_strangers = [&](const std::vector<NodeId>& units) {
+        std::ranges::set_difference(units, command.submission.targets,
+                                    std::inserter(strangers, strangers.end()));
+    };
+    for (const Passer& passer : passers) {
+        const Submission& urgent = passer.urgent.submission;
+        if (urgent.zone.empty()) {
+            note_strangers(urgent.targets);
+        } else if (std::ranges::find_first_of(left, urgent.bystanders) == left.end()) {
+            rest_on_roster(entry, command, code_of(urgent.zone));
+        }
+        if (takes_a_target(urgent, command.submission)) {
+            clearances.insert(clearance_of(entry_of(urgent)));
         }
     }
-    if (!routine.strangers.empty()) {
-        std::vector<NodeId>& except = entry.zone.value().except;
-        if (except.size() + routine.strangers.size() <= exceptions_max(routine.submission)) {
-            except.insert(except.end(), routine.strangers.begin(), routine.strangers.end());
-            std::ranges::sort(except);
-        } else {
-            // No zone has that name. But any that has passed it has it overridden if its own gains a member.
-            entry.passed_by.push_back(code_of(""));
-            entry.roster_number = routine.submission.roster_number;
+    if (const std::vector<Entry> logged = logged_countermands(command, passers); !logged.empty()) {
+        CommandRecord rest = static_cast<const CommandRecord&>(command);
+        for (const Entry& countermand : take_units(rest, logged) ? logged : std::vector<Entry>{}) {
+            note_strangers(countermand.zone ? log_.members(countermand) : countermand.targets);
+            clearances.insert(clearance_of(countermand));
         }
     }
-    if (entry.passed_by.size() <= passed_by_max) {
-        return true;
+    if (entry.zone && !strangers.empty()) {
+        leave_out(strangers, command, entry);
     }
-    routine.progress.cancelled_by = std::ranges::max(countermanded_zones_ | std::views::values).ticket;
-    withdraw_all_targets(routine);
-    return false;
+    if (entry.passed_by.size() > (command.submission.urgent ? passed_by_max / 4 : passed_by_max)) {
+        command.progress.cancelled_by = passers.front().urgent.progress.ticket;
+        withdraw_all_targets(command);
+        return false;
+    }
+    entry.overtaken = yielding_marks(command);
+    if (has_key(command) && clearances.size() <= std::min(clearances_max, room_for_marks(entry))) {
+        entry.overtaken.insert(entry.overtaken.end(), clearances.begin(), clearances.end());
+    }
+    return true;
+}
+
+// The newest earlier one whose countermand keeps what it names from all this one's units.
+std::optional<Passer> Overtaker::logged_cover_of(const BookedCommand& urgent) const {
+    const Submission& own = urgent.submission;
+    for (const auto& [sequence, earlier] : book_.urgent() | std::views::reverse) {
+        if (sequence < urgent.sequence && earlier->claim == Claim::logged && earlier->progress.index &&
+            !earlier->progress.is_repeat && earlier->submission.zone == own.zone &&
+            std::ranges::includes(remaining_targets(*earlier), own.targets)) {
+            return precedence_.passer(*earlier);
+        }
+    }
+    return std::nullopt;
+}
+
+std::set<TryMark> Overtaker::marks_of(const BookedCommand& urgent, Naming naming) const {
+    if (const auto& passed = urgent.submission.passed_marks) {
+        return {passed->begin(), passed->end()};
+    }
+    std::set<TryMark> marks;
+    if (urgent.claim == Claim::none) {
+        return marks;
+    }
+    const Passer passer = precedence_.passer(urgent);
+    const std::optional<Passer> cover = logged_cover_of(urgent);
+    std::size_t ended_and_passed = 0;
+    for (const auto& [sequence, command] : book_.by_sequence() | std::views::reverse) {
+        const CommandState state = command.progress.state;
+        const auto ended_before = [&, ended_at = command.ended_at](const BookedCommand& other) {
+            return is_settled(state) && ended_at <= other.sequence;
+        };
+        const bool is_stamped =
+            state == CommandState::pending || (state == CommandState::accepted && !command.progress.index);
+        if (!has_key(command) || is_in_log(command) || (naming == Naming::unstamped && is_stamped) ||
+            (naming == Naming::overtaken && (ended_before(urgent) || command.submission.urgent)) ||
+            !precedence_.is_older(command, passer) ||
+            (cover && ended_before(cover->urgent) && precedence_.is_older(command, *cover))) {
+            continue;
+        }
+        if (cover && ended_before(urgent) && command.progress.cancelled_by == cover->urgent.progress.ticket) {
+            continue;
+        }
+        if (takes_a_target(urgent.submission, command.submission)) {
+            tries_.add_marks(command, marks);
+        } else if (may_come_to_share(command, urgent) &&
+                   (!ended_before(urgent) || ++ended_and_passed <= ended_and_passed_max)) {
+            tries_.add_passing_marks(command, marks);
+        }
+    }
+    return marks;
+}
+
+bool Overtaker::rides_whole(const BookedCommand& urgent) const {
+    const auto has_void_entry = [](const BookedCommand& other) {
+        return other.progress.index && !is_in_log(other);
+    };
+    return urgent.progress.state == CommandState::accepted && !urgent.progress.is_repeat &&
+           !urgent.has_latecomers &&
+           (!urgent.is_judged ||
+            std::ranges::none_of(book_.by_sequence() | std::views::values, has_void_entry));
+}
+
+// One that is in no log takes nothing from urgent commands, nor from those that had ended.
+Entry Overtaker::hand_over_claim(BookedCommand& urgent) {
+    Entry owed = entry_of(urgent.submission);
+    owed.index = precedence_.passer(urgent).index.value_or(0);
+    std::set<TryMark> marks = marks_of(urgent, owed.index > 0 ? Naming::all : Naming::overtaken);
+    const std::optional<StoredEntry> logged = owed.index > 0 ? log_.read(owed.index) : std::nullopt;
+    if (logged && !logged->repeat_of) {
+        for (const TryMark mark : open_entry(owed.index, *logged).overtaken) {
+            marks.erase(mark);
+        }
+    }
+    owed.overtaken.assign(marks.begin(), marks.end());
+    const bool has_more = owed.index == 0 && has_key(urgent) && marks_of(urgent, Naming::all) != marks;
+    close_claim(urgent, has_more ? Claim::dormant : Claim::logged);
+    if (has_more) {
+        dormant_.push_back(urgent.progress.ticket);
+    }
+    book_.save(urgent);
+    return owed;
 }
 
 }  // namespace emberline

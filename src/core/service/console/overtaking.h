@@ -1,65 +1,74 @@
 #pragma once
 
-#include "core/service/console/deduplicator.h"
-#include "core/service/console/waiting_line.h"
+#include "core/service/console/precedence.h"
 
 namespace emberline {
 
-// What urgent commands do to older routine ones, so that none of those follows them at any unit.
+// Keeps older commands from following an urgent one at any unit. It takes those units out of this console's
+// own tries, and has the log do so to all others, by a countermand.
 //
 // An urgent command first *claims* its targets, which holds the older ones back. It takes the targets away
-// once it is clear that it is neither a retry nor refused.
+// once it is clear that it is not refused, and when it was first given. An older urgent command goes before
+// it, and loses targets only if the log has the newer one already.
 class Overtaker {
 public:
-    Overtaker(CommandBook& book, const WaitingLine& line, const Deduplicator& tries)
-        : book_(book), line_(line), tries_(tries) {}
+    Overtaker(CommandBook& book, const WaitingLine& line, const OwnLog& log, const Deduplicator& tries);
 
     // Passes over a command that is routine or has no target.
     void claim(BookedCommand& command);
-    [[nodiscard]] const std::set<Ticket>& claims() const { return claims_; }
-    void drop_claim(Ticket urgent) { claims_.erase(urgent); }
-    // Gives the commands that have lost all their targets. Stamped ones lose theirs if their stamps prove
-    // void.
-    [[nodiscard]] std::vector<BookedCommand*> carry_out(BookedCommand& urgent,
-                                                        const std::deque<BookedCommand*>& stamped);
-    // The urgent commands that came while it was stamped name its key, even if it is never queued again.
-    void mark_for_countermands(const BookedCommand& routine);
-    // Its stamp has proved void. False if that leaves it no target.
-    [[nodiscard]] bool renew_claims_on(BookedCommand& routine);
-    // After a restart: finds the marks of those that it has cancelled or passed.
-    void recall(BookedCommand& urgent) const;
+    // Those that are undecided, or whose countermands the log lacks; oldest first.
+    [[nodiscard]] std::vector<BookedCommand*> open_claims();
+    void close_claim(BookedCommand& urgent, Claim ending);
+    // Reopens the dormant claims of the commands that are in the log by now.
+    void wake_claims();
+    // Lets its claim stand. Gives the commands in the line that have lost all their targets.
+    [[nodiscard]] std::vector<BookedCommand*> carry_out(BookedCommand& urgent);
+    // Takes from it what the standing claims and the log's countermands do. False if the former leave
+    // nothing.
+    [[nodiscard]] bool make_way(BookedCommand& command);
+    // Whether the log's countermands leave anything of it.
+    [[nodiscard]] bool log_leaves_a_target(CommandRecord command) const;
 
-    [[nodiscard]] bool finds_older(const BookedCommand& urgent,
-                                   const std::deque<BookedCommand*>& stamped) const;
     [[nodiscard]] bool holds(const BookedCommand& routine) const;
-    // Adds the marks of those that its claim will cancel or pass.
-    void mark_claimed(BookedCommand& urgent) const;
+    // For the later urgent commands that another console may put into the log before this urgent one.
+    [[nodiscard]] std::vector<TryMark> yielding_marks(const BookedCommand& command) const;
     // Keeps the entry from the units and zones of the urgent commands that passed it. False, and the command
     // loses all its targets, if it has no room for that.
-    [[nodiscard]] bool keep_clear(BookedCommand& routine, Entry& entry) const;
-    // Those that another console's try of it must carry, since each older stamp may yet prove void.
-    [[nodiscard]] std::vector<TryMark> marks_to_pass(BookedCommand urgent,
-                                                     const std::deque<BookedCommand*>& stamped) const;
+    [[nodiscard]] bool keep_clear(BookedCommand& command, Entry& entry) const;
+
+    enum class Naming : std::uint8_t {
+        unstamped,  // for its own entry, which follows this console's other stamps
+        all,
+        overtaken,  // only those that were open when it came
+    };
+    // The marks of its countermand.
+    [[nodiscard]] std::set<TryMark> marks_of(const BookedCommand& urgent, Naming naming) const;
+    // Whether the entry that this console made of it names all that it must.
+    [[nodiscard]] bool rides_whole(const BookedCommand& urgent) const;
+    // Closes the claim of one whose own try has ended. Gives what the log lacks of its countermand, with no
+    // limit on `overtaken`.
+    [[nodiscard]] Entry hand_over_claim(BookedCommand& urgent);
 
 private:
-    struct Countermand {
-        std::uint64_t sequence = 0;
-        Ticket ticket = 0;
-        auto operator<=>(const Countermand&) const = default;
-    };
-
-    [[nodiscard]] bool is_older(const BookedCommand& routine, const BookedCommand& urgent) const;
-    // Has the urgent entry name it, so that no other console's try of it follows that at a unit.
-    void mark(const BookedCommand& routine, BookedCommand& urgent) const;
+    [[nodiscard]] std::vector<Passer> binding_passers(const BookedCommand& command) const;
+    // Less those of this console's own urgent commands.
+    [[nodiscard]] std::vector<Entry> logged_countermands(const CommandRecord& command,
+                                                         const std::vector<Passer>& own) const;
+    // False if nothing is left of it.
+    [[nodiscard]] bool take_units(CommandRecord& command, const std::vector<Entry>& countermands) const;
+    [[nodiscard]] bool take_targets(BookedCommand& command, Ticket urgent_ticket);
+    [[nodiscard]] std::optional<Passer> logged_cover_of(const BookedCommand& urgent) const;
 
     CommandBook& book_;
     const WaitingLine& line_;
+    const OwnLog& log_;
     const Deduplicator& tries_;
-    std::set<Ticket> claims_;
-    // The newest urgent command to each zone. It counts against older ones even if it never goes out.
-    std::map<NameCode, Countermand> countermanded_zones_;
+    Precedence precedence_{book_, line_, log_, tries_};
+    std::map<std::uint64_t, Ticket> open_;  // by sequence
+    std::deque<Ticket> dormant_;
+    LogIndex woken_at_ = 0;
 };
 
-void withdraw_all_targets(BookedCommand& routine);
+void withdraw_all_targets(CommandRecord& command);
 
 }  // namespace emberline

@@ -22,6 +22,11 @@ struct OwnLog {
     std::function<bool(LogIndex)> names_one_entry = [](LogIndex) { return true; };  // as at Node
     // No later entry can be of disk format 3 or before.
     std::function<LogIndex()> former_through = [] { return log_index_max; };
+    // The earliest time at which that entry's command can have been submitted, if there is a bound.
+    std::function<std::optional<Instant>(const Entry&)> submitted_from = [](const Entry&) {
+        return std::nullopt;
+    };
+    std::function<bool(const Entry&)> knows_members = [](const Entry&) { return false; };
 };
 
 }  // namespace emberline

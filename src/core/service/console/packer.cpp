@@ -4,6 +4,7 @@
 #include "core/service/command/command_body.h"
 #include "core/service/command/command_pack.h"
 #include "core/service/command/compression.h"
+#include "core/service/command/countermand.h"
 
 namespace emberline {
 
@@ -89,7 +90,8 @@ bool Packer::add(std::vector<Entry>& message, Entry entry, const BookedCommand& 
     date(entry, command, leaves, std::max<Stamp>(stamp - mesh_time_at(leaves), 0));
     // Units that such an entry does not name must know whether it counts.
     const bool is_signed = command.submission.demands_proof || !entry.overtaken.empty() ||
-                           try_tag_of(entry).value_or(TryTag{}).is_remainder;
+                           try_tag_of(entry).value_or(TryTag{}).is_remainder ||
+                           is_lone_countermand(entry.payload);
     // In this order, since only payloads of certain lengths are looked for under a short tag.
     fit_tag(entry, is_signed);
     compress(entry, prover_.config().dictionary);

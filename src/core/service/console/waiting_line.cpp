@@ -60,6 +60,14 @@ std::optional<Instant> WaitingLine::given_at(const BookedCommand& command) const
                              : std::nullopt;
 }
 
+std::optional<Instant> WaitingLine::placed_at(const BookedCommand& command) const {
+    const Submission& submission = command.submission;
+    if (!command.submitted || !submission.given_within) {
+        return given_at(command);
+    }
+    return *command.submitted - pace_.on_clock(*submission.given_within + submission.lay_unread);
+}
+
 std::optional<Instant> WaitingLine::expiry_of(const BookedCommand& command) const {
     if (!command.submitted || !command.submission.expiry) {
         return std::nullopt;

@@ -27,6 +27,7 @@ public:
     // These are of any command. One of an earlier boot has neither time.
     [[nodiscard]] std::optional<Instant> given_at(const BookedCommand& command) const;
     [[nodiscard]] std::optional<Instant> expiry_of(const BookedCommand& command) const;
+    [[nodiscard]] std::optional<Instant> placed_at(const BookedCommand& command) const;  // among the others
     [[nodiscard]] bool expired_on_its_way(const BookedCommand& command) const;
 
 private:

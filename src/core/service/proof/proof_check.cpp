@@ -2,6 +2,7 @@
 
 #include <openssl/crypto.h>
 
+#include "core/service/admin/admin_record.h"
 #include "core/service/proof/crypto.h"
 
 namespace emberline {
@@ -20,10 +21,10 @@ Finding run_check(const ProofCheck& check) {
 }
 
 void apply_finding(Finding finding, Entry& entry) {
-    entry.authenticated = finding == Finding::authentic;
+    entry.authenticated = finding == Finding::authentic && !has_admin_mark(entry.payload);
     if (finding == Finding::forged) {
         entry.verdict = Verdict::forged;
-    } else if (finding == Finding::order) {
+    } else if (finding == Finding::order || has_admin_mark(entry.payload)) {
         entry.verdict = Verdict::order;
     } else if (finding == Finding::unknown) {
         entry.verdict = Verdict::unknown;

@@ -7,6 +7,7 @@
 #include "core/service/admin/admin_record.h"
 #include "core/service/command/command_body.h"
 #include "core/service/command/command_pack.h"
+#include "core/service/command/countermand.h"
 #include "core/service/proof/crypto.h"
 #include "core/service/proof/proof.h"
 
@@ -210,12 +211,12 @@ bool Verifier::is_strong_enough(const Entry& entry) const {
     if (kind == ProofKind::signature || kind == ProofKind::in_pack) {
         return true;
     }
-    return kind == weakest_proof(entry) &&
+    return kind == weakest_proof(entry) && !is_lone_countermand(entry.payload) &&
            (kind == ProofKind::macs || !config_.credentials.policy.demands_proof);
 }
 
 std::optional<ProofCheck> Verifier::check_of(const Entry& entry, Log& log) const {
-    if (has_admin_mark(entry.payload)) {
+    if (has_admin_mark(entry.payload) && !is_lone_countermand(entry.payload)) {
         return Finding::order;
     }
     if (!entry.compressed.empty() && entry.payload.empty()) {

@@ -4,6 +4,7 @@
 #include <rapidcheck/gtest.h>
 
 #include "core/service/command/address.h"
+#include "core/service/command/countermand.h"
 #include "core/service/console/former_tags.h"
 #include "core/service/console/tagging.h"
 #include "core/service/proof/leftovers.h"
@@ -1289,10 +1290,29 @@ private:
                 .stamp = machine.source.stamp, .kind = draft->kind, .body = std::move(draft->body)};
             const Ticket ticket = machine.console->book().find_stamped(entry.stamp).back()->progress.ticket;
             if (source_ == place) {
-                flights_.push_back({machine.source, std::move(entry), tries_.at(ticket)});
+                const bool is_lone = is_lone_countermand(open_entry(1, entry).payload);
+                flights_.push_back({machine.source, std::move(entry), is_lone ? Try{} : tries_.at(ticket)});
             }
             ++clock_;
         }
+    }
+
+    // It counts exactly if it is the first, unless a countermand has named it. An urgent one yields only to
+    // another that counts.
+    void check_entry(const Entry& entry, Try attempt) {
+        Command& command = commands_[attempt.command];
+        RC_ASSERT(entry.repeat_of == command.index);
+        if (entry.verdict == Verdict::applies) {
+            command.index = entry.index;
+            has_cancelled_ = has_cancelled_ || !entry.overtaken.empty();
+        }
+        const bool follows_urgent = std::ranges::any_of(commands_, [](const Command& other) {
+            return other.index && other.submission.urgent && !other.submission.targets.empty();
+        });
+        RC_ASSERT(command.index.has_value() ||
+                  ((command.submission.urgent ? follows_urgent : has_cancelled_) && !entry.targets.empty()));
+        command.logged.insert(attempt.number);
+        RC_ASSERT(!command.was_denied_in_error());
     }
 
     void order_one() {
@@ -1300,18 +1320,11 @@ private:
             return;
         }
         const Flight& flight = flights_.front();
-        Command& command = commands_[flight.attempt.command];
-        // It counts exactly if it is the first, unless an urgent command has named it.
-        const Entry entry = reader_.deliver(flight.entry);
-        RC_ASSERT(entry.repeat_of == command.index);
-        if (entry.verdict == Verdict::applies) {
-            command.index = entry.index;
-            has_cancelled_ = has_cancelled_ || !entry.overtaken.empty();
+        if (const Entry entry = reader_.deliver(flight.entry); is_lone_countermand(entry.payload)) {
+            has_cancelled_ = true;
+        } else {
+            check_entry(entry, flight.attempt);
         }
-        RC_ASSERT(command.index.has_value() ||
-                  (has_cancelled_ && !command.submission.urgent && !entry.targets.empty()));
-        command.logged.insert(flight.attempt.number);
-        RC_ASSERT(!command.was_denied_in_error());
         log_.push_back(flight.entry);
         last_ = flight.id;
         if (source_) {
@@ -1332,6 +1345,9 @@ private:
 
     void check_answers(ConsoleRig& machine) {
         for (const CommandUpdate& update : machine.console->book().take_updates()) {
+            if (is_lone_countermand(machine.console->report(update.ticket).value().submission.payload)) {
+                continue;
+            }
             const Try attempt = tries_.at(update.ticket);
             Command& command = commands_[attempt.command];
             RC_ASSERT(update.state != accepted || !command.logged.empty());

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "core/service/console/deduplicator.h"
+#include "core/service/console/waiting_line.h"
+
+namespace emberline {
+
+// An urgent command, with what the log says of it.
+struct Passer {
+    const BookedCommand& urgent;
+    std::optional<LogIndex> index;      // of whichever try the log has
+    std::optional<Instant> tried_by;    // if that is another try: the latest time at which it was given
+    std::optional<Instant> given_from;  // the earliest time at which this one was given
+};
+
+// The one rule of which commands an urgent one overtakes, and at which units. It reads only the book and the
+// log, so it makes no difference where a command waits.
+class Precedence {
+public:
+    Precedence(const CommandBook& book, const WaitingLine& line, const OwnLog& log, const Deduplicator& tries)
+        : book_(book), line_(line), log_(log), tries_(tries) {}
+
+    [[nodiscard]] Passer passer(const BookedCommand& urgent) const;
+    // Whether the command is older, and so must not follow it at any unit.
+    [[nodiscard]] bool is_older(const BookedCommand& command, const Passer& passer) const;
+    // All than which it is older, if their claims are not void. The newest is first.
+    [[nodiscard]] std::vector<Passer> passers_of(const BookedCommand& command) const;
+
+private:
+    [[nodiscard]] bool was_given_before(const BookedCommand& command, const Passer& passer) const;
+
+    const CommandBook& book_;
+    const WaitingLine& line_;
+    const OwnLog& log_;
+    const Deduplicator& tries_;
+};
+
+// Whether the urgent command keeps the other from that unit. A zone's "sound" leaves its gates their "close".
+[[nodiscard]] bool takes_unit(const Submission& urgent, const Submission& other, NodeId unit);
+[[nodiscard]] bool takes_a_target(const Submission& urgent, const Submission& other);
+
+}  // namespace emberline
