@@ -1,4 +1,4 @@
-// Any bulletin is refused, or has only events that can travel on.
+// Any bulletin or appeal is refused, or has only events that can travel on.
 #include "core/base/require.h"
 #include "core/service/event/event.h"
 
@@ -13,5 +13,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
         require(in.ok() && again.is(event) && again.text == event.text && again.age == event.age,
                 "an event comes back as it was written");
     }
+    const std::vector<TargetReceipt> sealed = read_appeal({data, size});
+    require(read_appeal(write_appeal(sealed)) == sealed, "an appeal comes back as it was written");
     return 0;
 }

@@ -67,6 +67,28 @@ std::optional<UnitEvent> open_event(const PairKey& key, const TargetReceipt& sea
     return UnitEvent{NodeId{sealed.place}, sealed.event, sealed.state.rest, sealed.state.delay * age_step};
 }
 
+Bytes write_appeal(std::span<const TargetReceipt> sealed) {
+    BitWriter out;
+    out.number(sealed.size());
+    for (const TargetReceipt& event : sealed) {
+        out.number(event.index);
+        write_statement(out, event);
+        out.bits(static_cast<std::uint64_t>(event.mac), receipt_mac_bits);
+    }
+    return std::move(out).take();
+}
+
+std::vector<TargetReceipt> read_appeal(ByteView appeal) {
+    BitReader in{appeal};
+    std::vector<TargetReceipt> sealed(in.number_up_to(events_under_way_max));
+    for (TargetReceipt& event : sealed) {
+        event.index = in.number();
+        read_statement(in, event);
+        event.mac = static_cast<ReceiptMac>(in.bits(receipt_mac_bits));
+    }
+    return in.ok() && in.bits_left() < 8 ? sealed : std::vector<TargetReceipt>{};
+}
+
 Bytes sign_bulletin(const SigningKey& key, std::span<const UnitEvent> events) {
     BitWriter out;
     out.number(events.size());

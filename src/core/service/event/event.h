@@ -53,6 +53,12 @@ void write_event(BitWriter& out, const UnitEvent& event);
 // Nothing unless that key's unit has sealed it.
 [[nodiscard]] std::optional<UnitEvent> open_event(const PairKey& key, const TargetReceipt& sealed);
 
+// A unit's sealed events, as the body of a notice. It floods them if unicast does not get them through.
+inline constexpr std::size_t events_under_way_max = 4;
+[[nodiscard]] Bytes write_appeal(std::span<const TargetReceipt> sealed);
+// Empty if it is malformed.
+[[nodiscard]] std::vector<TargetReceipt> read_appeal(ByteView appeal);
+
 // A console's signed list of events, as the body of a notice.
 [[nodiscard]] Bytes sign_bulletin(const SigningKey& key, std::span<const UnitEvent> events);
 // Empty if it is malformed. It checks no signature.

@@ -10,12 +10,17 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::size_t events_under_way_max = 4;
 // One quick repeat mends a loss. The later ones are rare, since a backlog of bulletins may be the cause.
 constexpr std::array<Duration, 4> repeat_gaps{2s, 8s, 20s, 40s};
 constexpr std::size_t tries_at_nearest = 2;
 constexpr Duration look_gap = 1s;  // for a way to a console, or a console's key
 constexpr Duration disk_gap = 50ms;
+
+// By then three tries by unicast have failed.
+constexpr Duration appeal_gap_min = 12s;
+constexpr Duration appeal_gap_max = 18s;
+// All appeals of one period share a key, so the mesh floods one of them, however many units wait.
+constexpr Stamp appeal_period = 5s / stamp_tick;
 
 // All bulletins together take about a frame of each node's in two seconds, after a burst.
 constexpr Duration air_time_per_byte = 9ms;
@@ -83,6 +88,26 @@ void Events::send_due(Instant now) {
     }
 }
 
+void Events::appeal(Instant now) {
+    const Stamp mesh_time = host_.mesh_time(now);
+    const Stamp late = mesh_time % appeal_period;
+    const NoticeKey name{Topic::event, no_node, static_cast<std::uint64_t>(mesh_time - late)};
+    const std::vector<NodeId> consoles = host_.admitted();
+    // While bulletins wait for the air, the answer may well be among them.
+    if (consoles.empty() || bulletins_.contains(name) || air_paid_until_ > now) {
+        return;
+    }
+    if (const auto key = host_.trust.key_with(consoles[appeals_++ % consoles.size()], end_of_log)) {
+        std::vector<TargetReceipt> sealed;
+        for (const SavedEvents::Item& item :
+             own_.items() | std::views::values | std::views::take(events_under_way_max)) {
+            sealed.push_back(seal_event(*key, item.at(now), 0));
+        }
+        // The earliest has spread farthest, so it wins.
+        hear_appeal(now, {name, static_cast<std::uint64_t>(appeal_period - late), write_appeal(sealed)});
+    }
+}
+
 void Events::hear(Instant now, const TargetReceipt& sealed) {
     const NodeId unit{sealed.place};
     const std::optional<PairKey> key =
@@ -126,16 +151,37 @@ SavedEvents::Item& Events::keep(Instant now, const UnitEvent& event) {
     return heard_.add(now, event, EventCursor{random_.next()}, host_.tip() + 1);
 }
 
-void Events::hear(Instant now, const Notice& bulletin) {
+void Events::hear(Instant now, const Notice& notice) {
+    notice.key.author == no_node ? hear_appeal(now, notice) : hear_bulletin(now, notice);
+}
+
+bool Events::pass_on(Instant now, const Notice& notice) {
     const Stamp mesh_time = host_.mesh_time(now);
-    const auto at = static_cast<Stamp>(bulletin.key.detail);
-    const std::vector<UnitEvent> events = events_in(bulletin.body);
-    if (events.empty() || std::cmp_greater(bulletin.key.detail, mesh_time + 1) ||
-        mesh_time >= at + bulletin_life || bulletins_.size() >= bulletins_max ||
-        !host_.gossip.post(bulletin)) {
+    const auto at = static_cast<Stamp>(notice.key.detail);
+    if (std::cmp_greater(notice.key.detail, mesh_time + 1) || mesh_time >= at + bulletin_life ||
+        bulletins_.size() >= bulletins_max || !host_.gossip.post(notice)) {
+        return false;
+    }
+    bulletins_[notice.key] = at;
+    return true;
+}
+
+void Events::hear_appeal(Instant now, const Notice& appeal) {
+    const std::vector<TargetReceipt> events = read_appeal(appeal.body);
+    if (events.empty() || !pass_on(now, appeal)) {
         return;
     }
-    bulletins_[bulletin.key] = at;
+    for (const TargetReceipt& sealed : events) {
+        hear(now, sealed);
+    }
+    plan(now);
+}
+
+void Events::hear_bulletin(Instant now, const Notice& bulletin) {
+    const std::vector<UnitEvent> events = events_in(bulletin.body);
+    if (events.empty() || !pass_on(now, bulletin)) {
+        return;
+    }
     air_paid_until_ =
         std::max(air_paid_until_, now - air_burst) + std::ssize(bulletin.body) * air_time_per_byte;
     lot_ = air_paid_until_ > now ? random_.between({}, lot_max) : Duration{};
@@ -155,6 +201,7 @@ void Events::read(Instant now, const Notice& proven) {
     for (const UnitEvent& event : events_in(proven.body)) {
         if (const auto own = own_.find(event); own != own_.items().end()) {
             own_.erase(own);
+            appeal_due_.reset();
         }
         if (host_.config.role == Role::console) {
             SavedEvents::Item& item = keep(now, event);
@@ -218,6 +265,10 @@ void Events::on_timer(Instant now) {
     }
     retire_bulletins(now);
     send_due(now);
+    if (is_due(now, appeal_due_)) {
+        appeal_due_.reset();
+        appeal(now);
+    }
     if (is_due(now, bulletin_turn())) {
         post_bulletin(now);
     }
@@ -237,6 +288,10 @@ void Events::plan(Instant now) {
          own_.items() | std::views::values | std::views::take(events_under_way_max)) {
         deadline_ = earliest({deadline_, item.due.value_or(now + disk_gap)});
     }
+    if (!appeal_due_ && !own_.items().empty() && host_.config.role != Role::console) {
+        appeal_due_ = now + random_.between(appeal_gap_min, appeal_gap_max);
+    }
+    deadline_ = earliest({deadline_, appeal_due_});
     if (const std::optional<Instant> turn = bulletin_turn()) {
         deadline_ = earliest({deadline_, std::max(*turn, now + disk_gap)});
     }

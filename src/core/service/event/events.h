@@ -10,6 +10,9 @@ namespace emberline {
 
 // One node's part in events. It repeats its own until a bulletin names them, and passes bulletins on. A
 // console keeps all that it hears, and puts those that came to it in bulletins.
+//
+// Unicast needs a way that is known and right. So a unit that stays unanswered also floods an appeal, which
+// gets wherever a command does.
 class Events {
 public:
     struct Host {
@@ -20,6 +23,7 @@ public:
         std::function<Stamp(Instant)> mesh_time;
         std::function<LogIndex()> tip;
         std::function<std::vector<NodeId>()> consoles;  // to which a way is known, nearest first
+        std::function<std::vector<NodeId>()> admitted;  // all the consoles of the view
         std::function<bool(Instant, NodeId console, const TargetReceipt&)> unicast;
     };
 
@@ -28,7 +32,7 @@ public:
     // Nothing if too many wait. Throws InputError unless `text` is a short text.
     std::optional<RaisedEvent> raise(Instant now, const std::string& text);
     void hear(Instant now, const TargetReceipt& sealed);
-    void hear(Instant now, const Notice& bulletin);
+    void hear(Instant now, const Notice& notice);
     void on_timer(Instant now);
     [[nodiscard]] std::optional<Instant> next_deadline() const { return deadline_; }
 
@@ -38,6 +42,10 @@ public:
 
 private:
     void send_due(Instant now);
+    void appeal(Instant now);
+    [[nodiscard]] bool pass_on(Instant now, const Notice& notice);
+    void hear_appeal(Instant now, const Notice& appeal);
+    void hear_bulletin(Instant now, const Notice& bulletin);
     void take(Instant now, const UnitEvent& event);
     SavedEvents::Item& keep(Instant now, const UnitEvent& event);
     void read(Instant now, const Notice& proven);
@@ -51,10 +59,12 @@ private:
     SavedEvents own_;
     SavedEvents heard_;
     UnreadBulletins unread_;
-    std::map<NoticeKey, Stamp> bulletins_;  // that stand, with their times
+    std::map<NoticeKey, Stamp> bulletins_;  // and appeals, that stand, with their times
     Instant air_paid_until_;                // by all consoles' bulletins
     Duration lot_{};
     Duration wait_per_event_;
+    std::optional<Instant> appeal_due_;
+    std::size_t appeals_ = 0;  // each is for the next console
     std::optional<Instant> deadline_;
 };
 
