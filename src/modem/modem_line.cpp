@@ -8,6 +8,7 @@
 #include <boost/asio/serial_port.hpp>
 
 #include "core/base/require.h"
+#include "modem/host_lookup.h"
 #include "table/text.h"
 
 namespace emberline {
@@ -29,7 +30,6 @@ error_code last_error() {
 ModemLine::ModemLine(boost::asio::io_context& loop, std::string place, unsigned baud)
     : place_(std::move(place)),
       baud_(baud),
-      resolver_(loop),
       connecting_(loop),
       stream_(loop),
       timer_(loop),
@@ -102,7 +102,7 @@ void ModemLine::connect(const HostPort& host) {
         adopt(connecting_.native_handle());
         connecting_.close(error);
     };
-    const auto on_found = [this, on_connect](error_code error, const tcp::resolver::results_type& found) {
+    const auto on_found = [this, on_connect](error_code error, const Endpoints& found) {
         if (error) {
             return fail(error);
         }
@@ -114,7 +114,7 @@ void ModemLine::connect(const HostPort& host) {
             }
         });
     };
-    resolver_.async_resolve(host.host, std::to_string(host.port), tcp::resolver::flags{}, on_found);
+    look_up(timer_.get_executor(), host, on_found);
 }
 
 void ModemLine::adopt(int descriptor) {

@@ -32,7 +32,6 @@ private:
     std::string place_;
     std::optional<HostPort> host_;
     unsigned baud_;
-    boost::asio::ip::tcp::resolver resolver_;
     boost::asio::ip::tcp::socket connecting_;
     boost::asio::posix::stream_descriptor stream_;
     boost::asio::steady_timer timer_;

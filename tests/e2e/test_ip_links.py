@@ -3,6 +3,7 @@
 import socket
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 from live_mesh import LiveMesh, eventually, private_address
@@ -134,6 +135,30 @@ def test_a_console_with_no_radio_gets_receipts_and_a_census_and_true_ages_at_600
     shown = subprocess.run([mesh.program, "status", "--data", console.data], capture_output=True, text=True)
     assert f"node {gateway.id}, round trip" in shown.stdout
     assert metric(console, "link_bytes_sent_total") > 0 and metric(gateway, "link_bytes_received_total") > 0
+
+
+def test_a_console_with_a_dead_modem_takes_a_census_by_its_link(provision):
+    mesh = provision(consoles=1, relays=2)
+    console = mesh.nodes[0]
+    console.radio = ["--radio", "udp:239.255.76.1:7400", "--interface", "absent0"]
+    star(mesh)
+    mesh.start()
+    eventually(lambda: [unit["heard"] for unit in console.call("GET", "/v1/nodes").lines] == [True] * 3)
+
+
+def test_a_name_that_gets_no_answer_holds_up_no_other_peer(provision, monkeypatch, tmp_path):
+    shim = tmp_path / "shim.so"
+    subprocess.run(["c++", "-shared", "-fPIC", "-o", shim, Path(__file__).with_name("lookup_shim.cpp")], check=True)
+    mesh = provision(consoles=1, relays=2)
+    console, by_number, by_name = mesh.nodes
+    dial(console, "silent.invalid:7700")
+    dial(console, listen(by_number))
+    dial(console, "at-" + listen(by_name))
+    monkeypatch.setenv("LD_PRELOAD", str(shim))
+    monkeypatch.setenv("ASAN_OPTIONS", "verify_asan_link_order=0")
+    for node in mesh.nodes:
+        node.start()
+    eventually(lambda: len(peers(console)) == 2)
 
 
 def test_a_revoked_peer_is_shut_out_and_one_that_missed_the_change_gets_back(provision, cli):

@@ -14,6 +14,7 @@ class WideArea:
         self.delay_s = delay_s
         self.is_out = False  # bytes wait meanwhile, as they do for TCP's retransmissions
         self.rewrite = None  # gets each piece that goes towards the target, and gives what arrives
+        self.bytes_per_s = None  # each way
         self.carried = bytearray()
         self._mapping = 0
         self._loop = asyncio.new_event_loop()
@@ -59,7 +60,7 @@ class WideArea:
             data = True
             while data:
                 try:
-                    data = await reader.read(65536)
+                    data = await reader.read(100 if self.bytes_per_s else 65536)
                 except OSError:
                     data = b""
                 flying.put_nowait((time.monotonic() + self.delay_s, data))
@@ -75,6 +76,8 @@ class WideArea:
                     return
                 if is_outward and self.rewrite:
                     data = self.rewrite(data)
+                if self.bytes_per_s:
+                    await asyncio.sleep(len(data) / self.bytes_per_s)
                 self.carried += data
                 writer.write(data)
 

@@ -9,6 +9,7 @@
 
 #include "core/ip/packet.h"
 #include "daemon/links/link_tls.h"
+#include "modem/host_lookup.h"
 
 namespace emberline {
 namespace {
@@ -45,7 +46,6 @@ LinkConnection::LinkConnection(const Host& host, ip::StreamId id, Watcher watche
     : host_(host),
       id_(id),
       watcher_(std::move(watcher)),
-      resolver_(host.node.loop()),
       stream_(host.node.loop(), host.tls),
       patience_(host.node.loop()) {}
 
@@ -117,19 +117,19 @@ void LinkConnection::dial(const HostPort& place, std::optional<KeyNumber> after)
     address_ = to_string(place);
     after_ = after;
     session_.has_dialled = true;
-    expect_progress();
     const auto call = [this](const auto& /*endpoint*/) {
         take_keys();
         write_greeting(ip::greeting_of(host_.node.config(), keys_), &LinkConnection::await_answer);
     };
-    const auto connect = [this, call](const tcp::resolver::results_type& endpoints) {
+    const auto connect = [this, call](const Endpoints& endpoints) {
         expect_progress();
         asio::async_connect(stream_.next_layer(), endpoints,
                             [handler = then(call)](const error_code& error, const tcp::endpoint& endpoint) {
                                 handler(error, endpoint);
                             });
     };
-    resolver_.async_resolve(place.host, std::to_string(place.port), then(connect));
+    // The system limits a lookup's time, and may need all of it to reach a second name server.
+    look_up(stream_.get_executor(), place, then(connect));
 }
 
 void LinkConnection::answer(tcp::socket socket) {
@@ -250,7 +250,6 @@ void LinkConnection::end(const std::string& fault) {
     const std::shared_ptr<LinkConnection> alive = shared_from_this();
     error_code ignored;
     std::ignore = stream_.next_layer().close(ignored);
-    resolver_.cancel();
     patience_.cancel();
     if (std::exchange(is_open_, false)) {
         host_.node.soon([id = id_](Node& node, Instant now) { node.on_stream_closed(now, id); });

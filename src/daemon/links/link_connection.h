@@ -64,7 +64,6 @@ private:
     Host host_;
     ip::StreamId id_;
     Watcher watcher_;
-    boost::asio::ip::tcp::resolver resolver_;
     boost::asio::ssl::stream<boost::asio::ip::tcp::socket> stream_;
     boost::asio::steady_timer patience_;
     std::string address_;
