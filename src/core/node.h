@@ -103,12 +103,15 @@ public:
     void on_durable(Instant now, WriteId write);
     void on_write_failed(Instant now, WriteId write, std::string cause);
 
-    // Only with IP links on. They are as ip::Gateway's.
+    // Only with IP links on. They are as in core/ip.
+    [[nodiscard]] ip::Greeting greeting() const;
+    // For a peer that has no key in common with this node. It gets no wrap if it is revoked.
     [[nodiscard]] ip::Greeting second_greeting(NodeId peer) const;
-    void on_second_greeting(Instant now, const ip::Greeting& theirs);
+    void on_link_refused(Instant now, const ip::Greeting& theirs, bool has_dialled);
     void on_stream_opened(Instant now, ip::StreamId stream, const ip::Session& session);
     void on_stream_closed(Instant now, ip::StreamId stream);
     void on_packet(Instant now, ip::StreamId stream, ByteView packet);
+    void on_part_of_packet(Instant now, ip::StreamId stream);
 
     // Call these after every event, and after read() has found nothing.
     [[nodiscard]] Effects take_effects();

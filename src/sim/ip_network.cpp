@@ -150,15 +150,15 @@ void IpNetwork::shake_hands(ip::StreamId id, Stream& stream, std::optional<KeyNu
     }
     const SimulatedHost& caller = hosts_[stream.link->stations[dialler]];
     const SimulatedHost& called = hosts_[stream.link->stations[listener]];
-    const ip::Greeting callers = ip::greeting_of(caller.config(), caller.node().mesh_keys());
-    const ip::Greeting calleds = ip::greeting_of(called.config(), called.node().mesh_keys());
+    const ip::Greeting callers = caller.node().greeting();
+    const ip::Greeting calleds = called.node().greeting();
     const std::optional<KeyNumber> key = ip::common_key(callers, calleds);
-    if (!key && !ip::obstacle(callers, calleds)) {
-        give_wrap(id, dialler, caller.node().second_greeting(calleds.node));
-        give_wrap(id, listener, called.node().second_greeting(callers.node));
+    const bool shares_key = key && caller.node().mesh_keys().at(*key) == called.node().mesh_keys().at(*key);
+    if (!shares_key && !ip::obstacle(callers, calleds)) {
+        refuse(id, dialler, key ? callers : caller.node().second_greeting(calleds.node));
+        refuse(id, listener, key ? calleds : called.node().second_greeting(callers.node));
     }
-    if (ip::obstacle(callers, calleds) || !key || key <= after ||
-        caller.node().mesh_keys().at(*key) != called.node().mesh_keys().at(*key)) {
+    if (ip::obstacle(callers, calleds) || !key || !shares_key || key <= after) {
         cross(id, dialler, 0, [this, id](Stream&) {
             cross(id, listener, 0, [](Stream& refused) { refused.dials_until = TrueTime::min(); });
         });
@@ -178,10 +178,10 @@ void IpNetwork::shake_hands(ip::StreamId id, Stream& stream, std::optional<KeyNu
     });
 }
 
-void IpNetwork::give_wrap(ip::StreamId id, End from, const ip::Greeting& greeting) {
+void IpNetwork::refuse(ip::StreamId id, End from, const ip::Greeting& greeting) {
     cross(id, from, ip::greeting_bytes_max, [this, from, greeting](const Stream& stream) {
         call_(stream.link->stations.at(1 - from),
-              [&](Node& node, Instant now) { node.on_second_greeting(now, greeting); });
+              [&](Node& node, Instant now) { node.on_link_refused(now, greeting, from == dialler); });
     });
 }
 

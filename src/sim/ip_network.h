@@ -50,7 +50,7 @@ private:
     void tend(Link& link);
     void dial(Link& link, std::optional<KeyNumber> after);
     void shake_hands(ip::StreamId id, Stream& stream, std::optional<KeyNumber> after);
-    void give_wrap(ip::StreamId id, End from, const ip::Greeting& greeting);
+    void refuse(ip::StreamId id, End from, const ip::Greeting& greeting);
     void open(ip::StreamId id, Stream& stream, End end, const ip::Session& session);
 
     const std::deque<SimulatedHost>& hosts_;

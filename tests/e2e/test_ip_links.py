@@ -1,5 +1,6 @@
 """Nodes on their own clocks, joined by IP links over real sockets."""
 
+import random
 import socket
 import subprocess
 import time
@@ -144,6 +145,23 @@ def test_a_console_with_a_dead_modem_takes_a_census_by_its_link(provision):
     star(mesh)
     mesh.start()
     eventually(lambda: [unit["heard"] for unit in console.call("GET", "/v1/nodes").lines] == [True] * 3)
+
+
+def test_a_link_stays_up_while_one_packet_takes_longer_than_a_peer_may_be_silent(provision, wide_area):
+    mesh = provision(consoles=1, relays=3)
+    console, far = mesh.nodes[0], mesh.nodes[-1]
+    address = listen(console)
+    between = wide_area(address, delay_s=0)
+    for relay in mesh.relays:
+        dial(relay, between.address if relay is far else address)
+    mesh.start()
+    far.kill()
+    for number in range(6):
+        index = console.send(random.Random(number).randbytes(1000))["index"]
+    between.bytes_per_s = 600
+    far.start()
+    eventually(lambda: far.status()["delivered"] >= index)
+    assert metric(far, "links_opened_total") == 1
 
 
 def test_a_name_that_gets_no_answer_holds_up_no_other_peer(provision, monkeypatch, tmp_path):

@@ -5,6 +5,9 @@
 namespace emberline {
 namespace {
 
+using testing::Contains;
+using testing::HasSubstr;
+
 constexpr NodeId console = node(1);
 constexpr double far_away = 100;
 
@@ -56,6 +59,160 @@ TEST(CarrierStory, AnEventFollowsAConsoleThatLeavesTheRadiosRangeAndKeepsItsLink
     warm_up(mesh);
     mesh.cut(FaultKind::partition, {console});
     expect_event_within(mesh, node(8), 25s);
+}
+
+TEST(CarrierStory, APauseCountsFromWhenTheLastLinkWasHeard) {
+    Scenario scenario = valleys_in_a_row({12, 1});
+    scenario.ip_links[0].outages = {{60s, 120s}};
+    Mesh mesh{scenario};
+    mesh.run_for(70s - mesh.now());
+    for (; mesh.now() < 120s; mesh.run_for(1s)) {
+        const NodeStatus status = mesh.status(node(13));
+        ASSERT_LE(status.pause ? status.pause->lasted : 0s, mesh.now() - 55s) << status.summary;
+    }
+    EXPECT_TRUE(mesh.status(node(13)).cut_off);
+}
+
+// The console's valley has 1 to 20, and with it the votes. Then come 21 to 23, and 24 to 26.
+void expect_catching_up_behind(const std::vector<NodeId>& swapped, LogIndex missed) {
+    Mesh mesh{valleys_in_a_row({20, 3, 3})};
+    warm_up(mesh);
+    ASSERT_TRUE(makes_progress(mesh));
+    for (const NodeId gateway : swapped) {
+        mesh.crash(gateway);
+        mesh.act(ActionKind::wipe_disk, gateway);
+    }
+    mesh.run_for(30s);
+    const LogIndex goal = mesh.delivered_count(console) + missed;
+    for (LogIndex number = 0; number < missed; ++number) {
+        mesh.submit(console, "close " + std::to_string(number));
+        mesh.run_for(60ms);
+    }
+    mesh.run_for(60s);
+    ASSERT_EQ(mesh.delivered_count(console), goal);
+    for (const NodeId gateway : swapped) {
+        mesh.boot(gateway);
+        mesh.call(gateway, [](Node& at, Instant now) { at.start_at_present(now); });
+    }
+    const NodeId gate = node(25);
+    const auto has_all = [&] { return mesh.delivered_count(gate) == goal; };
+    EXPECT_TRUE(mesh.run_until(has_all, 90s));
+    for (const NodeId emptied : {gate, node(26)}) {
+        mesh.crash(emptied);
+        mesh.act(ActionKind::wipe_disk, emptied);
+        mesh.boot(emptied);
+    }
+    ASSERT_FALSE(has_all());
+    EXPECT_TRUE(mesh.run_until(has_all, 120s));
+    for (const NodeId gateway : swapped) {
+        EXPECT_GT(mesh.status(gateway).first_index, 1);
+    }
+}
+
+TEST(CarrierStory, AValleyCatchesUpBehindAnyGatewaysThatStartedAtThePresent) {
+    for (const std::vector<NodeId>& swapped :
+         {nodes(20, 20), nodes(24, 24), std::vector{node(20), node(21), node(23), node(24)}}) {
+        SCOPED_TRACE(testing::PrintToString(swapped));
+        expect_catching_up_behind(swapped, 3);
+    }
+}
+
+TEST(CarrierStory, GatewaysPassOnMoreThanTheyCanCarry) {
+    expect_catching_up_behind({node(20), node(21)}, 700);
+}
+
+// The base has the votes, and is cut off. The valley, with its own console, goes on without it.
+class SplitAtALink : public testing::Test {
+protected:
+    static constexpr NodeId gateway = node(12);
+    static constexpr NodeId second_console = node(14);
+    static constexpr NodeId thief = node(16);
+    static constexpr TrueTime mended = 8min;
+
+    static Scenario base_and_valley() {
+        Scenario both = valleys_in_a_row({12, 4});
+        both.nodes[13].role = Role::console;
+        both.ip_links[0].outages = {{30s, mended}};
+        both.ip_links.push_back(link(node(11), gateway));
+        return both;
+    }
+
+    void SetUp() override {
+        warm_up(mesh);
+        ASSERT_TRUE(makes_progress(mesh));
+        mesh.run_for(60s - mesh.now());
+    }
+
+    void change_key(SimulatedRegister& office, NodeId at, UnitChange change, NodeId witness) {
+        change.salt = ++salt;
+        office.sign(change);
+        ASSERT_TRUE(office.hand_to(at));
+        ASSERT_TRUE(mesh.run_until([&] { return office.has_taken_effect(witness); }, 3min));
+    }
+
+    void lose_the_base_and_go_on() {
+        std::ranges::for_each(nodes(1, 12), [&](NodeId one) { mesh.crash(one); });
+        mesh.host(console).agreement().give_up_after(mesh.delivered_count(second_console));
+        const NodeStatus before = mesh.status(second_console);
+        std::vector<NodeId> gone = before.voters;
+        std::erase_if(gone, [](NodeId voter) { return voter > gateway; });
+        backup.order_to_go_on(second_console, gone);
+        ASSERT_TRUE(mesh.run_until([&] { return mesh.status(second_console).view > before.view; }, 60s));
+        ASSERT_TRUE(makes_progress(mesh, 90s));
+    }
+
+    void bring_the_gateway_back() {
+        ASSERT_LT(mesh.now(), mended);
+        mesh.boot(gateway);
+        mesh.run_for(mended + 90s - mesh.now());
+    }
+
+    const Scenario scenario = base_and_valley();
+    Mesh mesh{scenario};
+    SimulatedRegister original{scenario, mesh};
+    SimulatedRegister backup{scenario, mesh};
+    AdminSalt salt = 0;
+};
+
+TEST_F(SplitAtALink, ALostGatewayBringsNoGivenUpKeyAndRaisesAnAlarm) {
+    change_key(original, console, {.new_key = true}, gateway);
+    change_key(original, console, {.new_key = true}, gateway);
+    lose_the_base_and_go_on();
+    change_key(backup, second_console, {.revoked = {thief}}, node(13));
+    const RevocationStatus before = mesh.status(node(13)).revocation;
+    bring_the_gateway_back();
+    for (const NodeId survivor : nodes(13, 15)) {
+        EXPECT_EQ(mesh.status(survivor).revocation.key_name, before.key_name);
+    }
+    EXPECT_EQ(mesh.status(thief).revocation.key, 0U);
+    EXPECT_THAT(mesh.status(gateway).alarms, Contains(HasSubstr("another history and another key")));
+}
+
+TEST_F(SplitAtALink, ALostGatewayThatHearsTheMeshGivesAnEmptiedUnitNoCheckpoint) {
+    mesh.submit(console, "open");
+    ASSERT_TRUE(mesh.run_until(
+        [&] { return mesh.delivered_count(gateway) > mesh.delivered_count(second_console); }, 60s));
+    lose_the_base_and_go_on();
+    bring_the_gateway_back();
+    mesh.act(ActionKind::wipe_disk, node(11));
+    mesh.boot(node(11));
+    mesh.run_for(60s);
+    EXPECT_EQ(mesh.status(node(11)).view, 0U);
+}
+
+TEST_F(SplitAtALink, TwoKeysOfOneNumberRaiseAnAlarm) {
+    change_key(original, console, {.new_key = true}, gateway);
+    lose_the_base_and_go_on();
+    change_key(backup, second_console, {.new_key = true}, node(13));
+    bring_the_gateway_back();
+    EXPECT_THAT(mesh.status(gateway).alarms, Contains(HasSubstr("another history and another key")));
+}
+
+TEST_F(SplitAtALink, AListenerThatTheOtherSideHasRevokedRaisesAnAlarm) {
+    lose_the_base_and_go_on();
+    change_key(backup, second_console, {.revoked = {gateway}}, node(13));
+    bring_the_gateway_back();
+    EXPECT_THAT(mesh.status(gateway).alarms, Contains(HasSubstr("revoked")));
 }
 
 }  // namespace

@@ -38,7 +38,7 @@ bool Flow::hear(Instant now, const Timing& timing, std::size_t bytes) {
     const std::size_t taken = timing.bytes_heard - acknowledged_;
     acknowledged_ = timing.bytes_heard;
     heard_ += bytes;
-    heard_at_ = now;
+    heard_at_ = alive_at_ = now;
     their_clock_ = timing.sent;
     if (timing.echo) {
         const Duration trip = std::max(now - *timing.echo, Duration{});
@@ -66,7 +66,7 @@ bool Flow::owes_acknowledgement() const {
 }
 
 bool Flow::has_failed(Instant now) const {
-    return now - heard_at_ >= silence_max || in_flight() > in_flight_max;
+    return now - alive_at_ >= silence_max || in_flight() > in_flight_max;
 }
 
 }  // namespace emberline::ip

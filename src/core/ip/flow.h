@@ -11,12 +11,14 @@ public:
     // A peer speaks once a second. After this long the stream is given up, and dialled again.
     static constexpr Duration silence_max = std::chrono::seconds{6};
 
-    explicit Flow(Instant now) : heard_at_(now) {}
+    explicit Flow(Instant now) : heard_at_(now), alive_at_(now) {}
 
     [[nodiscard]] Timing timing(Instant now) const;
     void on_sent(std::size_t bytes);
     // False if the peer says that it has heard what was never sent.
     [[nodiscard]] bool hear(Instant now, const Timing& timing, std::size_t bytes);
+    // On a slow link, one packet may take longer than silence_max.
+    void hear_part(Instant now) { alive_at_ = now; }
 
     // For live traffic, and for refill, which keeps out of its way.
     [[nodiscard]] std::size_t room() const;
@@ -25,7 +27,6 @@ public:
     // The peer is silent, or speaks and takes nothing.
     [[nodiscard]] bool has_failed(Instant now) const;
 
-    [[nodiscard]] Instant heard_at() const { return heard_at_; }
     // The last packet was sent no longer than this before it came.
     [[nodiscard]] std::optional<Duration> round_trip() const { return round_trip_; }
     // How long an answer may take.
@@ -36,8 +37,9 @@ public:
 private:
     [[nodiscard]] std::size_t in_flight() const { return sent_ - acknowledged_; }
 
-    Instant heard_at_;
-    std::optional<Instant> their_clock_;  // then
+    Instant heard_at_;                    // a whole packet
+    Instant alive_at_;                    // or a part of one
+    std::optional<Instant> their_clock_;  // in the last packet
     std::optional<Duration> round_trip_;
     Duration shortest_trip_ = Duration::max();
     std::uint64_t sent_ = 0;

@@ -32,26 +32,14 @@ Gateway::Gateway(const GatewayContext& context)
 
 Gateway::~Gateway() = default;
 
-Greeting Gateway::second_greeting(NodeId peer) const {
-    Greeting second = greeting_of(host_.config, host_.keys.keys());
-    second.wrap = host_.keys.wrap_for(peer);
-    return second;
-}
-
-void Gateway::hear_second_greeting(Instant now, const Greeting& theirs) {
-    if (const KeyNumber later = theirs.keys.front(); later > host_.keys.number()) {
-        theirs.wrap ? host_.keys.hear_wrap(now, later, *theirs.wrap) : host_.keys.hear_of_later_key(now);
-    }
-}
-
 void Gateway::open(Instant now, StreamId id, const Session& session) {
     if (streams_.size() == streams_max) {
         end(id, Ending::too_many);
         return;
     }
-    streams_[id] =
-        std::make_unique<Stream>(Stream{session, Flow{now}, LiveSync{host_.order, recent_},
-                                        NoticeSync{host_.notices, now}, LogSync{host_.order, host_.log}});
+    streams_[id] = std::make_unique<Stream>(Stream{session, Flow{now}, LiveSync{host_.order, recent_},
+                                                   NoticeSync{host_.notices, now},
+                                                   LogSync{host_.order, host_.log, *radio_, session.peer}});
 }
 
 void Gateway::close(StreamId id) {
@@ -212,11 +200,9 @@ std::vector<LinkStatus> Gateway::links() const {
 
 void Gateway::add_peers(TransportStatus& status) const {
     for (const auto& stream : streams_ | std::views::values) {
-        if (stream->boot) {
-            ++status.neighbours;
-            status.last_heard = std::max(status.last_heard, std::optional{stream->flow.heard_at()});
-        }
+        status.neighbours += stream->boot ? 1 : 0;
     }
+    status.last_heard = std::max(status.last_heard, last_heard_);
     for (const NodeId peer : forks_.shunned()) {
         if (std::ranges::count(status.shunned, peer) == 0) {
             status.shunned.push_back(peer);

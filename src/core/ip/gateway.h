@@ -35,13 +35,10 @@ public:
     // Comes before any event. The radio's transport is made later, since it needs this feed.
     void attach(Transport& radio) { radio_ = &radio; }
 
-    // For a peer that has no key in common with this node. It gets none if it is revoked.
-    [[nodiscard]] Greeting second_greeting(NodeId peer) const;
-    void hear_second_greeting(Instant now, const Greeting& theirs);
-
     void open(Instant now, StreamId id, const Session& session);
     void close(StreamId id);
     void hear(Instant now, StreamId id, ByteView bytes);
+    void hear_part(Instant now, StreamId id);
 
     // Call it after every event. True if the radio must hear of a change.
     bool step(Instant now);
@@ -82,6 +79,7 @@ private:
     std::map<StreamId, std::unique_ptr<Stream>> streams_;
     std::deque<std::pair<Instant, TargetReceipt>> passed_on_;  // lately, so that none circles
     StreamEffects effects_;
+    std::optional<Instant> last_heard_;  // any peer, on a stream that may have ended
     Instant tended_at_ = Instant::min();
     std::optional<Instant> deadline_;
     bool is_off_air_ = false;

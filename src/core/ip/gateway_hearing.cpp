@@ -30,6 +30,7 @@ void Gateway::hear(Instant now, StreamId id, ByteView bytes) {
         end(id, Ending::malformed);
         return;
     }
+    last_heard_ = now;
     follow_time(now, packet->time);
     hear_report(now, stream, *packet);
     if (forks_.shuns(stream.session.peer)) {
@@ -51,6 +52,12 @@ void Gateway::hear(Instant now, StreamId id, ByteView bytes) {
     if (packet->key == stream.session.key_number && packet->key > host_.keys.number() &&
         !host_.keys.doubts_keys_of(now, packet->view)) {
         host_.keys.hear_key(now, packet->key);
+    }
+}
+
+void Gateway::hear_part(Instant now, StreamId id) {
+    if (const auto found = streams_.find(id); found != streams_.end()) {
+        found->second->flow.hear_part(now);
     }
 }
 

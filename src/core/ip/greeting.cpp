@@ -4,6 +4,7 @@
 
 #include "core/base/bits.h"
 #include "core/base/formats.h"
+#include "core/replica/order/watermarks.h"
 #include "core/service/proof/crypto.h"
 
 namespace emberline::ip {
@@ -18,9 +19,9 @@ constexpr std::size_t keys_max = 32;
 
 }  // namespace
 
-Greeting greeting_of(const NodeConfig& config, const MeshKeys& keys) {
-    const auto numbers = keys | std::views::keys | std::views::take(keys_max);
-    Greeting greeting{config.mesh, config.id};
+Greeting greeting_of(const NodeConfig& config, const KeyFeed& keys, ViewNumber view) {
+    const auto numbers = keys.keys() | std::views::keys | std::views::take(keys_max);
+    Greeting greeting{config.mesh, config.id, {}, {}, view, config.orders.own_since, keys.knows_of_split()};
     std::ranges::copy(numbers, std::back_inserter(greeting.keys));
     return greeting;
 }
@@ -33,6 +34,9 @@ Bytes encode_greeting(const Greeting& greeting) {
     out.bits(static_cast<std::uint64_t>(greeting.node), node_bits);
     out.number(greeting.keys.size() - 1);
     std::ranges::for_each(greeting.keys, [&](KeyNumber key) { out.bits(key, key_number_bits); });
+    out.number(greeting.view);
+    out.number(greeting.own_since);
+    out.flag(greeting.knows_of_split);
     out.flag(greeting.wrap.has_value());
     if (greeting.wrap) {
         out.raw(*greeting.wrap);
@@ -48,6 +52,9 @@ std::optional<Greeting> decode_greeting(ByteView bytes) {
     Greeting greeting{MeshId{in.bits(mesh_bits)}, static_cast<NodeId>(in.bits(node_bits))};
     greeting.keys.resize(1 + in.number_up_to(keys_max - 1));
     std::ranges::generate(greeting.keys, [&] { return static_cast<KeyNumber>(in.bits(key_number_bits)); });
+    greeting.view = static_cast<ViewNumber>(in.number_up_to(~ViewNumber{0}));
+    greeting.own_since = static_cast<AdminNumber>(in.number_up_to(~AdminNumber{0}));
+    greeting.knows_of_split = in.flag();
     if (in.flag()) {
         std::ranges::copy(in.raw(sizeof(KeyWrap)), greeting.wrap.emplace().begin());
     }
@@ -70,6 +77,23 @@ std::optional<KeyNumber> common_key(const Greeting& ours, const Greeting& theirs
     const auto newest_first = ours.keys | std::views::reverse;
     const auto common = std::ranges::find_first_of(newest_first, theirs.keys);
     return common == newest_first.end() ? std::nullopt : std::optional{*common};
+}
+
+void hear_refused(Instant now, KeyFeed& keys, ViewNumber view, const Greeting& theirs, bool has_dialled) {
+    const KeyNumber key = theirs.keys.front();
+    const bool is_apart = are_of_two_histories(theirs.view, view);
+    if (is_apart) {
+        keys.hear_call(now, {theirs.node, theirs.own_since, theirs.view, key, theirs.knows_of_split});
+    }
+    if (theirs.wrap) {
+        keys.hear_wrap(now, theirs.view, key, *theirs.wrap);
+        return;
+    }
+    // Anybody can call a listener, so within one history a caller's bare word does not alarm it.
+    if ((has_dialled || is_apart) && key > keys.number() && !keys.keys().contains(key) &&
+        !keys.doubts_keys_of(now, theirs.view)) {
+        keys.hear_of_later_key(now);
+    }
 }
 
 SharedKey shared_key(const MeshKey& key, const Greeting& dialler, const Greeting& listener) {

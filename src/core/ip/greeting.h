@@ -16,10 +16,14 @@ struct Greeting {
     // Only in a second greeting, for a peer that has missed a change: the key in use, which only that one can
     // read.
     std::optional<KeyWrap> wrap;
+    // These say of which history those keys are, as a history call does on the radio.
+    ViewNumber view = 0;
+    AdminNumber own_since = 0;
+    bool knows_of_split = false;
     bool operator==(const Greeting&) const = default;
 };
 
-[[nodiscard]] Greeting greeting_of(const NodeConfig& config, const MeshKeys& keys);
+[[nodiscard]] Greeting greeting_of(const NodeConfig& config, const KeyFeed& keys, ViewNumber view);
 [[nodiscard]] Bytes encode_greeting(const Greeting& greeting);
 // Nothing if it is malformed, or of another wire format.
 [[nodiscard]] std::optional<Greeting> decode_greeting(ByteView bytes);
@@ -28,6 +32,9 @@ struct Greeting {
 [[nodiscard]] std::optional<std::string_view> obstacle(const Greeting& ours, const Greeting& theirs);
 // The newest that both hold. A link is thus under the next key before the mesh changes to it.
 [[nodiscard]] std::optional<KeyNumber> common_key(const Greeting& ours, const Greeting& theirs);
+
+// Takes what a peer has said in the clear, when the two have found no key to share.
+void hear_refused(Instant now, KeyFeed& keys, ViewNumber view, const Greeting& theirs, bool has_dialled);
 
 // TLS proves that both ends have this. It covers the greetings, so nobody can have changed them on the way.
 using SharedKey = std::array<std::uint8_t, 32>;

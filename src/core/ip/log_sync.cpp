@@ -22,11 +22,18 @@ void LogSync::hear(Instant now, const Packet& packet, const Flow& flow) {
     their_tip_ = packet.report ? packet.report->claim.tip.index : their_tip_;
     owes_checkpoint_ = owes_checkpoint_ || packet.wants_checkpoint;
     owed_ = packet.want ? packet.want : owed_;
+    if (ProxyFetcher* const errands = packet.want && !is_apart_ ? radio_.errands(now) : nullptr) {
+        errands->hear_peer(now, peer_, packet.want.value());
+    }
     take_entries(now, packet);
+    const Progress theirs{packet.view, packet.commit_point.messages};
+    if (theirs > progress() && !radio_.hear_lead(now, packet.view)) {
+        return;
+    }
     if (!packet.checkpoint.empty() && checkpoints_asked_ > 0) {
         order_.adopt(now, packet.checkpoint);
     }
-    watch_lead(now, {packet.view, packet.commit_point.messages}, flow.patience());
+    watch_lead(now, theirs, flow.patience());
 }
 
 void LogSync::watch_lead(Instant now, Progress theirs, Duration patience) {
@@ -45,18 +52,32 @@ void LogSync::watch_lead(Instant now, Progress theirs, Duration patience) {
     }
 }
 
+LogFeed& LogSync::with_errands(Instant now) {
+    ProxyFetcher* const errands = radio_.errands(now);
+    return errands != nullptr ? *errands : log_;
+}
+
+std::optional<IndexRange> LogSync::lack(Instant now, bool of_errand) {
+    if (!of_errand) {
+        return log_.first_gap();
+    }
+    const ProxyFetcher* const errands = radio_.errands(now);
+    return errands != nullptr ? errands->errand_to(peer_) : std::nullopt;
+}
+
 void LogSync::take_entries(Instant now, const Packet& packet) {
     if (!packet.entries || !gap_at_asking_) {
         return;
     }
+    LogFeed& taker = asked_for_errand_ ? with_errands(now) : log_;
     LogIndex index = packet.entries->first;
     for (const Bytes& entry : packet.entries->packed) {
         if (packet.view == order_.membership().number) {
-            log_.hear_entry(index++, entry);
+            taker.hear_entry(index++, entry);
         }
     }
     if (packet.entries->is_last) {
-        const std::optional<IndexRange> gap = log_.first_gap();
+        const std::optional<IndexRange> gap = lack(now, asked_for_errand_);
         fetches_from_ = gap && gap->first == gap_at_asking_->first ? now + fetch_gap : now;
         gap_at_asking_.reset();
     }
@@ -67,27 +88,37 @@ void LogSync::write(Instant now, Packet& packet, const Flow& flow, bool may_fetc
         return;
     }
     packet.wants_checkpoint = std::exchange(wants_checkpoint_, false);
-    if (std::exchange(owes_checkpoint_, false)) {
+    if (std::exchange(owes_checkpoint_, false) && radio_.may_give_checkpoint(now)) {
         packet.checkpoint = order_.checkpoint(false);
     }
     if (may_fetch && !is_fetching() && !is_apart_ && now >= fetches_from_) {
-        if (const std::optional<IndexRange> gap = log_.first_gap(); gap && gap->first <= their_tip_) {
-            gap_at_asking_ = gap;
-            packet.want = IndexRange{gap->first, std::min(gap->last, gap->first + wanted_entries_max - 1)};
-        }
+        ask(now, packet);
     }
-    serve(packet, flow.refill_room());
+    serve(now, packet, flow.refill_room());
 }
 
-void LogSync::serve(Packet& packet, std::size_t room) {
+// An errand and the node's own gap take turns, so neither waits for the other.
+void LogSync::ask(Instant now, Packet& packet) {
+    for (const bool for_errand : {!asked_for_errand_, asked_for_errand_}) {
+        if (const std::optional<IndexRange> gap = lack(now, for_errand); gap && gap->first <= their_tip_) {
+            gap_at_asking_ = gap;
+            asked_for_errand_ = for_errand;
+            packet.want = IndexRange{gap->first, std::min(gap->last, gap->first + wanted_entries_max - 1)};
+            return;
+        }
+    }
+}
+
+void LogSync::serve(Instant now, Packet& packet, std::size_t room) {
     if (!owed_ || room == 0) {
         return;
     }
+    LogFeed& held = with_errands(now);
     IndexRange& owed = *owed_;
     Entries entries{owed.first};
     for (std::size_t used = 0; used < room && !entries.is_last; ++owed.first) {
         std::optional<Bytes> entry =
-            log_.has_entry(owed.first) ? log_.packed_entry(owed.first) : std::nullopt;
+            held.has_entry(owed.first) ? held.packed_entry(owed.first) : std::nullopt;
         entries.is_last = !entry || owed.first == owed.last;
         if (entry) {
             used += entry->size();

@@ -1,13 +1,17 @@
 #pragma once
 
 #include "core/ip/flow.h"
+#include "core/transport/sync/proxy_fetcher.h"
+#include "core/transport/transport.h"
 
 namespace emberline::ip {
 
 // Catches up from one peer, and lets it catch up: by a checkpoint, and then by the entries of the gap.
+// It shares the radio's errands, so an entry passes any row of nodes that lack it, whatever joins them.
 class LogSync {
 public:
-    LogSync(OrderFeed& order, LogFeed& log) : order_(order), log_(log) {}
+    LogSync(OrderFeed& order, LogFeed& log, Transport& radio, NodeId peer)
+        : order_(order), log_(log), radio_(radio), peer_(peer) {}
 
     void hear(Instant now, const Packet& packet, const Flow& flow);
     // `may_fetch`: no other peer is sending entries.
@@ -23,10 +27,15 @@ private:
     }
     void watch_lead(Instant now, Progress theirs, Duration patience);
     void take_entries(Instant now, const Packet& packet);
-    void serve(Packet& packet, std::size_t room);
+    [[nodiscard]] LogFeed& with_errands(Instant now);
+    [[nodiscard]] std::optional<IndexRange> lack(Instant now, bool of_errand);
+    void ask(Instant now, Packet& packet);
+    void serve(Instant now, Packet& packet, std::size_t room);
 
     OrderFeed& order_;
     LogFeed& log_;
+    Transport& radio_;
+    NodeId peer_;
 
     Progress own_;
     std::optional<Instant> behind_since_;  // and has not moved
@@ -37,6 +46,7 @@ private:
     bool is_apart_ = false;
     LogIndex their_tip_ = 0;
     std::optional<IndexRange> gap_at_asking_;
+    bool asked_for_errand_ = false;  // last time
     Instant fetches_from_ = Instant::min();
     std::optional<IndexRange> owed_;
 };

@@ -110,7 +110,7 @@ KeyAnswerer::News KeyAnswerer::hear_answer(Instant now, const KeyAnswer& answer)
     News news = News::none;
     for (const auto& [node, wrap] : answer.wraps) {
         if (const KeyNumber before = keys_.number(); node == config_.id) {
-            keys_.hear_wrap(now, answer.number, wrap);
+            keys_.hear_wrap(now, answer.view, answer.number, wrap);
             if (keys_.number() > before) {
                 news = News::rejoined;
                 asking_ = {};

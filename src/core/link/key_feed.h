@@ -21,8 +21,9 @@ public:
     virtual void hear_key(Instant /*now*/, KeyNumber later) { forget_before(later); }
     // A label names a key past this node's. It came in the clear, so it may be another mesh's, or a lie.
     virtual void hear_of_later_key(Instant /*now*/) {}
-    // It is addressed to this node, and came in the clear too.
-    virtual void hear_wrap(Instant /*now*/, KeyNumber /*number*/, const KeyWrap& /*wrap*/) {}
+    // It is addressed to this node, and came in the clear too, from a node in that view.
+    virtual void hear_wrap(Instant /*now*/, ViewNumber /*view*/, KeyNumber /*number*/,
+                           const KeyWrap& /*wrap*/) {}
     // Whether a node in that view may have its key by an order that this node's history has given up.
     [[nodiscard]] virtual bool doubts_keys_of(Instant /*now*/, ViewNumber /*view*/) const { return false; }
     // From a unit of this mesh in another history. It may take this node back to its bundle's key.

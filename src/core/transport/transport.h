@@ -59,6 +59,7 @@ public:
 };
 
 class PlanningHost;
+class ProxyFetcher;
 
 // The references outlive the transport.
 struct TransportContext {
@@ -145,6 +146,11 @@ public:
     }
     // A peer has spoken, and gauged the worst backlog so at that mesh time.
     virtual void hear_peer(Stamp /*at*/, int /*worst_backlog*/) {}
+    // What the node fetches for others, by either carrier. It is valid until the next event.
+    [[nodiscard]] virtual ProxyFetcher* errands(Instant /*now*/) { return nullptr; }
+    // A peer in that view is ahead. Whether this node may take its checkpoint.
+    [[nodiscard]] virtual bool hear_lead(Instant /*now*/, ViewNumber /*view*/) { return true; }
+    [[nodiscard]] virtual bool may_give_checkpoint(Instant /*now*/) { return true; }
     [[nodiscard]] virtual AirLoad load(Instant /*now*/) const { return {}; }
     // In frames, by radio or by link.
     [[nodiscard]] virtual std::optional<float> distance_to(NodeId /*console*/) const { return std::nullopt; }

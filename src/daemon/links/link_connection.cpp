@@ -79,7 +79,13 @@ void LinkConnection::read_framed(auto& stream, std::size_t bytes_max, Step next)
             return;
         }
         incoming_.resize(length);
-        asio::async_read(stream, asio::buffer(incoming_),
+        const auto bytes_to_go = [this, length](const error_code& error, std::size_t read) {
+            if (!error && is_open_ && read > 0 && read < length) {
+                host_.node.soon([id = id_](Node& node, Instant now) { node.on_part_of_packet(now, id); });
+            }
+            return error ? 0 : length - read;
+        };
+        asio::async_read(stream, asio::buffer(incoming_), bytes_to_go,
                          then([this, next](std::size_t) { (this->*next)(); }));
     };
     asio::async_read(stream, asio::buffer(incoming_), then(read_rest));
@@ -111,6 +117,13 @@ void LinkConnection::take_keys() {
     error_code ignored;
     std::ignore = stream_.next_layer().set_option(tcp::no_delay{true}, ignored);
     keys_ = host_.node.node().mesh_keys();
+    ours_ = host_.node.node().greeting();
+}
+
+void LinkConnection::tell_of_refusal() {
+    host_.node.soon([theirs = theirs_, has_dialled = session_.has_dialled](Node& node, Instant now) {
+        node.on_link_refused(now, theirs, has_dialled);
+    });
 }
 
 void LinkConnection::dial(const HostPort& place, std::optional<KeyNumber> after) {
@@ -119,7 +132,7 @@ void LinkConnection::dial(const HostPort& place, std::optional<KeyNumber> after)
     session_.has_dialled = true;
     const auto call = [this](const auto& /*endpoint*/) {
         take_keys();
-        write_greeting(ip::greeting_of(host_.node.config(), keys_), &LinkConnection::await_answer);
+        write_greeting(ours_, &LinkConnection::await_answer);
     };
     const auto connect = [this, call](const Endpoints& endpoints) {
         expect_progress();
@@ -149,17 +162,15 @@ void LinkConnection::hear_answer() {
 void LinkConnection::hear_call() {
     if (take_greeting()) {
         take_keys();
-        const ip::Greeting ours = ip::greeting_of(host_.node.config(), keys_);
         // A stranger learns only that it is one.
-        write_greeting(theirs_.mesh == ours.mesh ? ours : ip::Greeting{{}, theirs_.node, {0}},
+        write_greeting(theirs_.mesh == ours_.mesh ? ours_ : ip::Greeting{{}, theirs_.node, {0}},
                        &LinkConnection::choose_key);
     }
 }
 
 void LinkConnection::choose_key() {
-    const ip::Greeting ours = ip::greeting_of(host_.node.config(), keys_);
-    const std::optional<KeyNumber> key = ip::common_key(ours, theirs_);
-    if (const std::optional<std::string_view> obstacle = ip::obstacle(ours, theirs_)) {
+    const std::optional<KeyNumber> key = ip::common_key(ours_, theirs_);
+    if (const std::optional<std::string_view> obstacle = ip::obstacle(ours_, theirs_)) {
         end(std::string{*obstacle});
     } else if (!key) {
         // The end that has missed a change gets its wrap, as it would by radio. The next connection then
@@ -169,13 +180,18 @@ void LinkConnection::choose_key() {
         end("the peer does not have the next key yet");
     } else {
         session_ = {theirs_.node, *key, keys_.at(*key), session_.has_dialled};
-        shared_key_ = session_.has_dialled ? ip::shared_key(session_.key, ours, theirs_)
-                                           : ip::shared_key(session_.key, theirs_, ours);
+        shared_key_ = session_.has_dialled ? ip::shared_key(session_.key, ours_, theirs_)
+                                           : ip::shared_key(session_.key, theirs_, ours_);
         use_shared_key(stream_.native_handle(), shared_key_);
         expect_progress();
         stream_.async_handshake(
             session_.has_dialled ? asio::ssl::stream_base::client : asio::ssl::stream_base::server,
-            then([this] { open(); }));
+            [this, handler = then([this] { open(); })](const error_code& error) {
+                if (error && !has_ended_) {  // two histories may each have a key of that number
+                    tell_of_refusal();
+                }
+                handler(error);
+            });
     }
 }
 
@@ -183,11 +199,7 @@ void LinkConnection::hear_wrap() {
     if (!take_greeting()) {
         return;
     }
-    // Anybody can call a listener, so only a wrap, which proves itself, may alarm it.
-    if (theirs_.wrap || session_.has_dialled) {
-        host_.node.soon(
-            [theirs = theirs_](Node& node, Instant now) { node.on_second_greeting(now, theirs); });
-    }
+    tell_of_refusal();
     const bool is_ahead = keys_.begin()->first > theirs_.keys.front();
     if ((is_ahead ? host_.node.node().second_greeting(theirs_.node) : theirs_).wrap) {
         end("one end had missed a change of the mesh's key");

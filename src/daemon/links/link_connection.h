@@ -48,6 +48,7 @@ private:
     // Into `theirs_`. False if it is none, and the connection has then ended.
     [[nodiscard]] bool take_greeting();
     void take_keys();
+    void tell_of_refusal();
 
     // The steps, in their order.
     void await_answer() { read_greeting(&LinkConnection::hear_answer); }
@@ -70,6 +71,7 @@ private:
 
     std::optional<KeyNumber> after_;
     MeshKeys keys_;  // as its greeting named them
+    ip::Greeting ours_;
     ip::Greeting theirs_;
     ip::SharedKey shared_key_{};
     ip::Session session_;

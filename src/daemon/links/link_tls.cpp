@@ -9,6 +9,8 @@ namespace {
 
 // The greetings have chosen the key already.
 constexpr std::string_view identity = "emberline";
+// Nothing of a record can be read until it is whole, and a slow link must not seem silent meanwhile.
+constexpr long record_bytes_max = 1024;
 
 int key_index() {
     static const int index = SSL_get_ex_new_index(0, nullptr, nullptr, nullptr, nullptr);
@@ -40,7 +42,8 @@ boost::asio::ssl::context make_link_tls() {
     SSL_CTX* const native = context.native_handle();
     // A key from these callbacks goes with SHA-256.
     require(SSL_CTX_set_ciphersuites(native, "TLS_CHACHA20_POLY1305_SHA256:TLS_AES_128_GCM_SHA256") == 1 &&
-                SSL_CTX_set_num_tickets(native, 0) == 1,
+                SSL_CTX_set_num_tickets(native, 0) == 1 &&
+                SSL_CTX_set_max_send_fragment(native, record_bytes_max) == 1,
             "OpenSSL has TLS 1.3");
     SSL_CTX_clear_options(native, SSL_OP_ALLOW_NO_DHE_KEX);
     SSL_CTX_set_psk_client_callback(native, offer_key);

@@ -128,8 +128,8 @@ void KeyStore::hear_key(Instant /*now*/, KeyNumber later) {
     switch_to(later);
 }
 
-void KeyStore::hear_wrap(Instant /*now*/, KeyNumber later, const KeyWrap& wrap) {
-    if (unwrap(later, wrap)) {
+void KeyStore::hear_wrap(Instant now, ViewNumber view, KeyNumber later, const KeyWrap& wrap) {
+    if (!doubts_keys_of(now, view) && unwrap(later, wrap)) {
         switch_to(later);
     }
 }

@@ -34,7 +34,7 @@ public:
 
     void hear_key(Instant now, KeyNumber later) override;
     void hear_of_later_key(Instant now) override { heard_of_later_key_ = now; }
-    void hear_wrap(Instant now, KeyNumber later, const KeyWrap& wrap) override;
+    void hear_wrap(Instant now, ViewNumber view, KeyNumber later, const KeyWrap& wrap) override;
     [[nodiscard]] bool doubts_keys_of(Instant now, ViewNumber view) const override;
     void hear_call(Instant now, const HistoryCall& call) override;
     [[nodiscard]] bool knows_of_split() const override { return knows_of_split_; }

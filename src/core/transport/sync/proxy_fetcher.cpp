@@ -81,6 +81,16 @@ void ProxyFetcher::hear_wants(Instant now, NodeId neighbour, const Wants& wants,
     }
 }
 
+void ProxyFetcher::hear_peer(Instant now, NodeId peer, IndexRange want) {
+    const bool is_short = want.last - want.first < refill_window;
+    want.last = std::min(want.last, want.first + refill_window - 1);
+    hear_wants(now, peer, {want, {BlockWant{}}, is_short ? Claim::brief : Claim::lone});
+}
+
+std::optional<IndexRange> ProxyFetcher::errand_to(NodeId peer) const {
+    return errand_ && errand_->client != peer ? lacking_of(errand_->range) : std::nullopt;
+}
+
 void ProxyFetcher::give_way(Instant now) {
     if (now >= next_way_ && !pauses_until_) {
         pauses_until_ = now + way_time;

@@ -19,6 +19,10 @@ public:
 
     // A neighbour that `hears_few` is unlikely to have another server.
     void hear_wants(Instant now, NodeId neighbour, const Wants& wants, bool hears_few = false);
+    // A peer on an IP link has asked for these.
+    void hear_peer(Instant now, NodeId peer, IndexRange want);
+    // What an errand still lacks, unless it is for that peer.
+    [[nodiscard]] std::optional<IndexRange> errand_to(NodeId peer) const;
     // A neighbour has fallen behind, and is hardly heard over this node's own refill. Now and then, that
     // pauses.
     void give_way(Instant now);
