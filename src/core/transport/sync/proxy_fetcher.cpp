@@ -71,7 +71,7 @@ void ProxyFetcher::hear_wants(Instant now, NodeId neighbour, const Wants& wants,
         return;
     }
     // A node that hears poorly claims little, however short its gap.
-    const bool is_brief = wants.claim == Claim::brief || first + refill_window > tip().index;
+    const bool is_brief = wants.claim == RefillClaim::brief || first + refill_window > tip().index;
     const bool is_stuck = time_stuck(now, neighbour, first) >= (is_brief ? brief_patience : long_patience) ||
                           (is_brief && hears_few);
     const bool goes_on = carries(lacking->first - 1);
@@ -84,7 +84,7 @@ void ProxyFetcher::hear_wants(Instant now, NodeId neighbour, const Wants& wants,
 void ProxyFetcher::hear_peer(Instant now, NodeId peer, IndexRange want) {
     const bool is_short = want.last - want.first < refill_window;
     want.last = std::min(want.last, want.first + refill_window - 1);
-    hear_wants(now, peer, {want, {BlockWant{}}, is_short ? Claim::brief : Claim::lone});
+    hear_wants(now, peer, {want, {BlockWant{}}, is_short ? RefillClaim::brief : RefillClaim::lone});
 }
 
 std::optional<IndexRange> ProxyFetcher::errand_to(NodeId peer) const {

@@ -6,7 +6,7 @@ namespace emberline {
 
 namespace {
 
-constexpr std::size_t claims = static_cast<std::size_t>(Claim::brief) + 1;
+constexpr std::size_t claims = static_cast<std::size_t>(RefillClaim::brief) + 1;
 constexpr unsigned distance_order = 5;
 constexpr unsigned span_bits = std::bit_width(wanted_blocks_max * block_entries - 1);
 constexpr unsigned deficit_bits = std::bit_width(block_entries - 1);
@@ -48,7 +48,7 @@ Wants read_wants(BitReader& in, LogIndex base) {
     if (!in.flag()) {
         return wants;
     }
-    wants.claim = static_cast<Claim>(read_choice(in, claims));
+    wants.claim = static_cast<RefillClaim>(read_choice(in, claims));
     wants.range.first = base + static_cast<LogIndex>(in.signed_number(distance_order));
     wants.range.last = wants.range.first + in.bits(span_bits);
     if (wants.range.first > refill_index_max) {
