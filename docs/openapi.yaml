@@ -565,6 +565,7 @@ components:
         overtaken: {type: array, items: {type: integer, format: int64}}
         verdict: {$ref: "#/components/schemas/Verdict"}
         authenticated: {type: boolean, description: "This node has checked that its console gave it."}
+        awaits_proof: {type: boolean, description: "Only if true: it was proved to the unit that this one replaces, and will read `applies` once its console has signed for it."}
         age_s: {type: number, nullable: true, description: "Its age when this line was written, rounded up; null if unknown."}
         catch_up: {type: boolean, description: "It is not live, so a later entry may supersede it already."}
         before_installation: {type: boolean, description: "It is older than this node's data folder, or may be."}

@@ -105,6 +105,12 @@ std::vector<std::string> find_alarms(const NodeFacts& facts, const NodeStatus& s
             "`emberline provision ROSTER --replace {0}`, and install the new bundle on the right unit.",
             static_cast<unsigned>(id)));
     }
+    if (const std::optional<Entry>& command = troubles.unproven_command) {
+        alarms.push_back(fmt::format(
+            "This unit cannot check its last command, entry {}, which was proved only to the unit that it "
+            "replaces. So it has not obeyed it. Switch console {} on, or give the command anew.",
+            command->index, fmt::underlying(command->console)));
+    }
     if (troubles.commands_lost) {
         alarms.emplace_back(
             "Records on this console's disk were damaged, so it may have forgotten commands "

@@ -163,6 +163,9 @@ void Node::Parts::on_entry(LogIndex index, const StoredEntry& entry) {
     if (is_in_prefix) {
         revocation_.on_prefix(index, entry);
         verifier_.on_prefix(index, entry, log_);
+        if (late_signer_) {
+            late_signer_->on_prefix(index, entry, console_->book());
+        }
     }
     if (!console_ || entry.console != config_.id) {
         return;
@@ -264,7 +267,16 @@ void Node::Parts::check_own_entries() {
     });
 }
 
+void Node::Parts::sign_late() {
+    if (late_signer_ && late_signer_->is_busy() && health_.is_caught_up() && !obstacle_to_commands()) {
+        late_signer_->step(latest_, *console_);
+    }
+}
+
 void Node::Parts::look_at_meaning() {
+    sign_late();
+    proof_wait_.look(latest_);
+    troubles_.unproven_command = proof_wait_.unproven_command();
     roster_.watch().look();
     config_.nodes_added = roster_.history().units_added();
     if (!own_unchecked_.empty()) {

@@ -10,6 +10,7 @@
 #include "core/service/console/console.h"
 #include "core/service/console/open_at_sign_off.h"
 #include "core/service/event/events.h"
+#include "core/service/proof/late_signer.h"
 #include "core/service/read/judge.h"
 #include "core/service/read/shared_past.h"
 #include "core/service/receipt/receipts.h"
@@ -64,6 +65,7 @@ private:
     [[nodiscard]] CommandUpdate as_told(CommandUpdate progress) const;
     [[nodiscard]] std::vector<CommandUpdate> take_updates();
     void tell_of_skipped_commands();
+    void sign_late();
     void look_at_meaning();
 
     void enter_history(ViewNumber history);
@@ -91,7 +93,8 @@ private:
     UnitWatch unit_watch_;
     Events events_;
     // Every event touches these, so they lie together: a simulator meets each node with a cold cache.
-    std::unique_ptr<Console> console_;  // null at a relay
+    std::unique_ptr<Console> console_;         // null at a relay
+    std::unique_ptr<LateSigner> late_signer_;  // likewise
     Revocation revocation_;
     SharedPast shared_past_;
     Order order_;
@@ -106,6 +109,7 @@ private:
 
     Troubles troubles_;
     Installation installation_;
+    ProofWait proof_wait_;
     service::Judge judge_;
     std::map<LogIndex, StoredEntry> own_unchecked_;  // the console has not been told of these yet
     std::set<Ticket> told_pending_;  // they are in the order, and their last updates did not say so

@@ -23,7 +23,8 @@ struct Troubles {
     std::optional<Instant> gap_since;
     std::optional<Instant> gap_stood_since;  // when it opened, or last shrank
     std::uint64_t entries_missing = 0;
-    bool commands_lost = false;  // some of a console's records were unreadable at boot
+    bool commands_lost = false;             // some of a console's records were unreadable at boot
+    std::optional<Entry> unproven_command;  // as ProofWait has it
 };
 
 struct NodeFacts {

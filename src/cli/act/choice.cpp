@@ -99,7 +99,9 @@ Ruling rule_on(const Pending& command, const Later& later, const Situation& now)
         return {};
     }
     if (!command.seen.is_proven) {
-        return {Ruling::Kind::unusable, "not authenticated"};
+        // Its console may be off for any time, so no patience ends that doubt.
+        return {command.seen.awaits_proof ? Ruling::Kind::doubtful : Ruling::Kind::unusable,
+                "not authenticated"};
     }
     if (!command.request.fault.empty()) {
         return {Ruling::Kind::unusable, command.request.fault};

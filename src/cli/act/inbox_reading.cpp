@@ -54,6 +54,7 @@ Sighting sighting_of(const Json& entry, const NodeView& view) {
     const Stamp stamp = entry.at("stamp");
     Sighting seen{
         .is_proven = entry.at("authenticated"),
+        .awaits_proof = entry.value("awaits_proof", false),
         .applies = entry.at("verdict") == "applies" && entry.at("authenticated") == true,
         .expiry =
             from_name<Expiry>(entry.at("expiry").get<std::string>(), expiry_names).value_or(Expiry::unknown),

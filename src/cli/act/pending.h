@@ -10,6 +10,7 @@ namespace emberline::act {
 // As its node last showed it.
 struct Sighting {
     bool is_proven = true;
+    bool awaits_proof = false;
     bool applies = true;  // false if the node cannot tell
     Expiry expiry = Expiry::unknown;
     double age_min_s = 0;

@@ -21,6 +21,7 @@ constexpr std::uint64_t key_list_kind = 5;
 constexpr std::uint64_t roster_kind = 6;
 constexpr std::uint64_t enrolment_kind = 7;
 constexpr std::uint64_t grouped_page_kind = 8;
+constexpr std::uint64_t late_signature_kind = 9;
 constexpr unsigned salt_bits = std::numeric_limits<AdminSalt>::digits;
 
 template <std::size_t size>
@@ -217,6 +218,19 @@ BitWriter unsigned_part(const AdminRecord& record) {
     return out;
 }
 
+Bytes marked(std::uint64_t kind, ByteView fields) {
+    BitWriter out;
+    out.raw(order_mark);
+    out.number(kind);
+    out.raw(fields);
+    return std::move(out).take();
+}
+
+ByteView marked_in(std::uint64_t kind, ByteView payload) {
+    BitReader in{has_admin_mark(payload) ? payload.subspan(order_mark.size()) : ByteView{}};
+    return in.number() == kind && in.ok() ? in.rest() : ByteView{};
+}
+
 }  // namespace
 
 bool has_admin_mark(ByteView payload) {
@@ -287,16 +301,19 @@ Bytes introduction() {
 }
 
 Bytes mark_key_list(ByteView list) {
-    BitWriter out;
-    out.raw(order_mark);
-    out.number(key_list_kind);
-    out.raw(list);
-    return std::move(out).take();
+    return marked(key_list_kind, list);
 }
 
 ByteView key_list_in(ByteView payload) {
-    BitReader in{has_admin_mark(payload) ? payload.subspan(order_mark.size()) : ByteView{}};
-    return in.number() == key_list_kind && in.ok() ? in.rest() : ByteView{};
+    return marked_in(key_list_kind, payload);
+}
+
+Bytes mark_late_signature(ByteView fields) {
+    return marked(late_signature_kind, fields);
+}
+
+ByteView late_signature_in(ByteView payload) {
+    return marked_in(late_signature_kind, payload);
 }
 
 GoOnReader go_on_reader(const PublicKey& authority) {

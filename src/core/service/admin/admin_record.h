@@ -85,6 +85,9 @@ using AdminRecord = std::variant<UnitRecord, KeyPage, GoOnRecord, Enrolment>;
 [[nodiscard]] Bytes mark_key_list(ByteView list);
 // Empty if the payload is none.
 [[nodiscard]] ByteView key_list_in(ByteView payload);
+// Likewise for a console's LateSignature.
+[[nodiscard]] Bytes mark_late_signature(ByteView fields);
+[[nodiscard]] ByteView late_signature_in(ByteView payload);
 
 // In a mesh that got its authority later, every command after the first introduction needs its proof. It has
 // a record's mark, so it is for no application, and needs no signature, since it only makes nodes stricter.

@@ -103,10 +103,11 @@ struct Entry {
     Proof proof;
     // If there is any, it travels in the payload's place. The payload is empty if it does not unpack.
     Bytes compressed;
-    // The hash covers every field but these three.
+    // The hash covers every field but these four.
     Verdict verdict = Verdict::applies;
     std::optional<LogIndex> repeat_of;
     bool authenticated = false;  // this node has checked the proof, and it holds
+    bool awaits_proof = false;   // its MAC was for this unit's predecessor, and its console may yet sign
     bool operator==(const Entry&) const = default;
 };
 

@@ -52,6 +52,17 @@ ProofKind weakest_proof(const Entry& entry) {
     return weakest_for_length(plain);
 }
 
+bool has_mac_for(const Entry& entry, NodeId unit) {
+    return entry.proof.kind == ProofKind::macs && !entry.zone && std::ranges::count(entry.targets, unit) > 0;
+}
+
+Bytes mac_for(const Entry& entry, NodeId unit) {
+    const auto place =
+        static_cast<std::size_t>(std::ranges::find(entry.targets, unit) - entry.targets.begin());
+    const ByteView mac = ByteView{entry.proof.bytes}.subspan(place * mac_bytes, mac_bytes);
+    return {mac.begin(), mac.end()};
+}
+
 Bytes proven_text(MeshId mesh, std::span<const Entry> message) {
     BitWriter text;
     text.raw(Bytes(proof_purpose.begin(), proof_purpose.end()));

@@ -11,6 +11,9 @@ namespace emberline {
 // Gives `entry` a proof of that kind, of the right length and all zeros.
 void set_blank_proof(Entry& entry, ProofKind kind);
 
+[[nodiscard]] bool has_mac_for(const Entry& entry, NodeId unit);
+[[nodiscard]] Bytes mac_for(const Entry& entry, NodeId unit);  // it must have one
+
 // The text that is signed for the entries of one message: all but the proof's own bytes, in their order.
 [[nodiscard]] Bytes proven_text(MeshId mesh, std::span<const Entry> message);
 

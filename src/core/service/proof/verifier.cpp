@@ -71,7 +71,7 @@ std::optional<std::vector<Entry>> message_around(const Entry& entry, Log& log, L
 }  // namespace
 
 Verifier::Verifier(const NodeConfig& config, const Trust& trust, const Records& records, WriteQueue& writes)
-    : config_(config), trust_(trust), writes_(writes) {
+    : config_(config), trust_(trust), writes_(writes), late_proofs_(config, trust, records, writes) {
     for (const auto& [key, bytes] : records_under(records, first_proven_prefix)) {
         BitReader in{bytes};
         const auto console = static_cast<NodeId>(in.bits(node_bits));
@@ -136,6 +136,7 @@ void Verifier::note_proof(NodeId console, LogIndex index) {
 }
 
 void Verifier::on_prefix(LogIndex index, const StoredEntry& entry, Log& log) {
+    late_proofs_.on_prefix(index, entry);
     const ProofKind kind = awaits_takeover(entry.console, index) ? proof_kind_of(entry) : ProofKind::none;
     if (kind != ProofKind::signature && kind != ProofKind::in_pack) {
         return;
@@ -245,11 +246,20 @@ std::optional<ProofCheck> Verifier::check_of(const Entry& entry, Log& log) const
     return entry.index <= unchecked_ ? Finding::unproven : check_under(*console, entry, log);
 }
 
+// A try from before this unit's time counts, as it does at every node that it does not name. A later one
+// may be a forged copy, which must not pass for the true command.
+std::optional<ProofCheck> Verifier::check_as_try(const Entry& entry, Log& log) const {
+    std::optional<ProofCheck> check = check_of(entry, log);
+    const bool is_doubtful = check && late_proofs_.mac_of(entry) >= LateProofs::Mac::awaited &&
+                             trust_.standing_at(entry.index) == Standing::holder &&
+                             run_check(*check) == Finding::unproven;
+    return is_doubtful ? Finding::unknown : check;
+}
+
 std::optional<ProofCheck> Verifier::check_under(const PublicKey& console, const Entry& entry,
                                                 Log& log) const {
-    const auto place = std::ranges::find(entry.targets, config_.id);
     const bool has_macs = entry.proof.kind == ProofKind::macs;
-    if (entry.proof.kind == ProofKind::none || (has_macs && place == entry.targets.end())) {
+    if (entry.proof.kind == ProofKind::none || (has_macs && !has_mac_for(entry, config_.id))) {
         return Finding::unproven;
     }
     const std::optional<std::vector<Entry>> message =
@@ -267,16 +277,18 @@ std::optional<ProofCheck> Verifier::check_under(const PublicKey& console, const 
     if (!has_macs) {
         return SignatureCheck{console, std::move(text), proof, otherwise};
     }
+    const LateProofs::Mac mac = late_proofs_.mac_of(message->back());
+    if (mac == LateProofs::Mac::signed_late) {
+        return Finding::authentic;
+    }
     const std::optional<PairKey> key = trust_.key_with(entry.console, entry.index);
     if (!key) {
         return Finding::unproven;
     }
-    // A console makes MACs for the unit that had this id before, until it has the record that ends that one.
     const bool may_be_for_another =
-        (may_follow_another(config_) || is_shut_out_at(entry.index)) && otherwise == Finding::forged;
-    const ByteView mac = ByteView{proof}.subspan((place - entry.targets.begin()) * mac_bytes, mac_bytes);
-    return MacCheck{
-        *key, std::move(text), {mac.begin(), mac.end()}, may_be_for_another ? Finding::unproven : otherwise};
+        (mac != LateProofs::Mac::own || is_shut_out_at(entry.index)) && otherwise == Finding::forged;
+    return MacCheck{*key, std::move(text), mac_for(entry, config_.id),
+                    may_be_for_another ? Finding::unproven : otherwise};
 }
 
 }  // namespace emberline

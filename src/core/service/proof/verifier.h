@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/service/command/judged_log.h"
+#include "core/service/proof/late_proofs.h"
 #include "core/service/proof/proof_check.h"
 #include "core/service/proof/trust.h"
 
@@ -23,6 +24,9 @@ public:
 
     // Nothing while another entry of its pack is missing.
     [[nodiscard]] std::optional<ProofCheck> check_of(const Entry& entry, Log& log) const;
+    // The same, for whether it counts as a try of a later entry's command.
+    [[nodiscard]] std::optional<ProofCheck> check_as_try(const Entry& entry, Log& log) const;
+    [[nodiscard]] const LateProofs& late_proofs() const { return late_proofs_; }
     // False if orders alone show that a console's entry under this node's own id is sound.
     [[nodiscard]] bool needs_check(LogIndex index, bool is_stamped_here) const;
     // The orders give this id no key there, or for an entry of this unit's, another than its own.
@@ -48,6 +52,7 @@ private:
     const NodeConfig& config_;
     const Trust& trust_;
     WriteQueue& writes_;
+    LateProofs late_proofs_;
     std::optional<PublicKey> own_key_;
     // In a mesh that began without an authority, each console's first entry with a proof. Earlier releases
     // gave consoles their keys one by one. Under no_node is the first introduction. Bounded by the number of

@@ -31,7 +31,7 @@ struct Delivery {
 // The reader must not go past it. A durable write ends each of these.
 enum class NotYet : std::uint8_t {
     missing,        // it is not delivered, or the disk has lost it and the node refills it
-    lacks_context,  // the rest of its pack, or a record of the roster that it may depend on
+    lacks_context,  // the rest of its pack, its late signature, or a record of the roster
 };
 
 enum class Filtered : std::uint8_t {

@@ -4,6 +4,7 @@
 
 #include "core/service/proof/verifier.h"
 #include "core/service/read/delivery.h"
+#include "core/service/read/proof_wait.h"
 #include "core/service/roster/installation.h"
 #include "core/service/roster/node_roster.h"
 
@@ -20,6 +21,7 @@ public:
         const Installation& installation;
         // Empty at a stopped node. That has no time, and says `unknown` where a running one would wait.
         std::function<Freshness(Instant, const Entry&)> gauge_age;
+        const ProofWait* proof_wait = nullptr;  // likewise
     };
 
     explicit Judge(Sources sources) : from_(std::move(sources)) {}

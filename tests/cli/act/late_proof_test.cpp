@@ -1,0 +1,36 @@
+// A swapped gate, whose last command has yet to get its console's signature.
+#include "cli/act/unit_rig.h"
+
+namespace emberline::act {
+namespace {
+
+const Json awaited{{"verdict", "unproven"}, {"authenticated", false}, {"awaits_proof", true}};
+const Json signed_late{{"verdict", "applies"}, {"authenticated", true}, {"awaits_proof", false}};
+
+TEST(SwappedGate, ClosesWhenTheProofComesHoweverLate) {
+    UnitRig gate;
+    gate.add("close", awaited);
+    gate.step_at({0, 30, 3600});
+    gate.restart();
+    gate.step_at({3601});
+    EXPECT_EQ(gate.reports, Words{});
+    gate.log[0].update(signed_late);
+    gate.step_at({3602, 3610});
+    EXPECT_EQ(gate.reports, Words{"1 done"});
+}
+
+TEST(SwappedGate, MeanwhileObeysALaterCommandAndNoEarlierOpen) {
+    UnitRig gate;
+    gate.add("open");
+    gate.add("close", awaited);
+    gate.step_at({0, 30});
+    EXPECT_EQ(gate.reports, Words{"1 superseded"});
+    gate.add("open");
+    gate.step_at({31, 40});
+    gate.log[1].update(signed_late);
+    gate.step_at({41, 70});
+    EXPECT_EQ(gate.reports, (Words{"1 superseded", "3 done", "2 superseded"}));
+}
+
+}  // namespace
+}  // namespace emberline::act
