@@ -451,7 +451,7 @@ TEST(RevocationStory, ANewUnitCallsNoCommandForTheOldOneForgedAndChecksItsOwn) {
     story.revoke({node(6)});
     mesh.crash(node(6));
     story.replace(node(6), node(6), Role::relay);
-    EXPECT_EQ(story.finding_at(node(6), old), Finding::unproven);
+    EXPECT_EQ(story.finding_at(node(6), old), Finding::authentic);
     EXPECT_EQ(story.finding_at(node(6), for_the_gate(2)), Finding::authentic);
 }
 

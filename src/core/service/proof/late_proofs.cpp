@@ -39,7 +39,7 @@ void LateProofs::take(NodeId console, const LateSignature& late) {
 // The old unit keeps signatures too, since its folder may be given the new bundle.
 void LateProofs::on_prefix(LogIndex index, const StoredEntry& stored) {
     const bool has_macs = may_follow_another(config_) && proof_kind_of(stored) == ProofKind::macs;
-    if (index <= config_.inheritance.entries || !(has_macs || may_hold_admin_record(stored.body))) {
+    if (index <= config_.inheritance.entries || (!has_macs && !may_hold_admin_record(stored.body))) {
         return;
     }
     const Entry entry = open_entry(index, stored);

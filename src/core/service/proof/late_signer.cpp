@@ -56,7 +56,7 @@ void LateSigner::on_prefix(LogIndex index, const StoredEntry& stored, const Comm
     const bool may_be_order = may_hold_admin_record(stored.body);
     has_new_orders_ = has_new_orders_ || may_be_order;
     if (stored.console != config.id || index <= config.inheritance.entries || !config.credentials.signing ||
-        !(may_be_order || proof_kind_of(stored) == ProofKind::macs)) {
+        (!may_be_order && proof_kind_of(stored) != ProofKind::macs)) {
         return;
     }
     const Entry entry = open_entry(index, stored);
@@ -71,7 +71,7 @@ void LateSigner::on_prefix(LogIndex index, const StoredEntry& stored, const Comm
 
 void LateSigner::note_own_macs(const Entry& entry, bool is_booked) {
     const LogIndex last = runs_.empty() ? 0 : runs_.rbegin()->second;
-    if (entry.index <= last || !(is_booked || is_run_open_)) {
+    if (entry.index <= last || (!is_booked && !is_run_open_)) {
         return;
     }
     if (is_booked) {

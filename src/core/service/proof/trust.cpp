@@ -28,6 +28,10 @@ bool Trust::lacks_orders() const {
     return watch_ != nullptr && watch_->lacks_some();
 }
 
+bool Trust::signs_all() const {
+    return signs_all_ || (watch_ != nullptr && !watch_->knows_all_through(end_of_log));
+}
+
 std::optional<PairKey> Trust::pair_key(NodeId target) const {
     if (watch_ != nullptr && !watch_->knows_all_through(end_of_log)) {
         return std::nullopt;

@@ -34,7 +34,8 @@ public:
     // The same key at the other end: this unit's, with whoever was that console at that index.
     [[nodiscard]] std::optional<PairKey> key_with(NodeId console, LogIndex index) const;
     // A console that replaces another signs all that it sends, until the log shows that it has taken over.
-    [[nodiscard]] bool signs_all() const { return signs_all_; }
+    // So does one that may lack a record, since that may have ended it.
+    [[nodiscard]] bool signs_all() const;
     void set_signs_all(bool signs_all) { signs_all_ = signs_all; }
 
 private:
