@@ -4,6 +4,7 @@
 #include "core/service/admin/key_store.h"
 #include "core/service/proof/authority.h"
 #include "core/service/proof/crypto.h"
+#include "core/service/proof/late_signature.h"
 #include "core/service/roster/node_roster.h"
 #include "core/support/log_rig.h"
 #include "core/wire/key_answer.h"
@@ -70,6 +71,9 @@ void fuzz(ByteView input) {
     offer(marked);
     if (const std::optional<AdminRecord> order = read_order(marked)) {
         require(read_order(sign_admin_record(key, *order)) == order, "an order comes back");
+    }
+    if (const std::optional<LateSignature> late = read_late_signature(marked)) {
+        require(read_late_signature(sign_late(key, MeshId{1}, *late)) == late, "a late signature comes back");
     }
 }
 
