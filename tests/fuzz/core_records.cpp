@@ -96,7 +96,8 @@ void fuzz_console(std::uint64_t version, const Bytes& bytes) {
     ConsoleRig console;
     const std::optional<CommandRecord> command = decode_command(bytes);
     console.disk.records[command ? command_key(command->progress.ticket) : last_id_key] = bytes;
-    for (const char* key : {"console/logged/1", "console/keys/0", "log/tries/0000000000"}) {
+    for (const char* key :
+         {"console/logged/1", "console/keys/0", "log/tries/0000000000", "console/endings/0000000000"}) {
         console.disk.records[key] = bytes;
     }
     console.boot();

@@ -50,7 +50,9 @@ Freshness gauge_age(ClockReading reading, Stamp view_start, const Entry& entry, 
     }
     const Stamp ticks = std::max<Stamp>(bounded(*reading.most - earliest_reading(entry, view_start)), 0);
     const Duration passed = pace.real(ticks + ticks / slow_divisor + clock_margin);
-    if (entry.expires_after_s && passed <= seconds{*entry.expires_after_s}) {
+    // A console that has no bound on the wait could not take it off the expiry.
+    if ((knows_wait || entry.long_wait_s) && entry.expires_after_s &&
+        passed <= seconds{*entry.expires_after_s}) {
         freshness.expiry = Expiry::live;
     }
     if (knows_wait) {

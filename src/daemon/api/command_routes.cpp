@@ -175,6 +175,7 @@ CommandRoutes::CommandRoutes(NodeHost& host, const Logbook& logbook)
 // The first request that is read after a stall may be a young one, which shows nothing of it.
 void CommandRoutes::watch_for_stalls() {
     const WallTime now = WallClock::now();
+    note_stall(now);
     if (now - std::exchange(awake_at_, now) >= stall_min && arrivals_.empty()) {
         gathering_until_ = now + stall_gathering;
     }
@@ -184,6 +185,22 @@ void CommandRoutes::watch_for_stalls() {
             watch_for_stalls();
         }
     });
+}
+
+void CommandRoutes::note_stall(WallTime now) {
+    if (now - awake_at_ >= stall_min) {
+        stall_began_ = awake_at_ < stall_ended_ + stall_min ? stall_began_ : awake_at_;
+        stall_ended_ = now;
+    }
+}
+
+// The kernel dates only a connection's last bytes. Those may be a later request, or the goodbye of TLS.
+WallDuration CommandRoutes::dating_doubt(const HttpRequest& request) {
+    const WallTime now = WallClock::now();
+    note_stall(now);
+    const WallTime came_by = now - request.unread_for;
+    return request.is_followed && came_by < stall_ended_ + stall_min ? came_by - stall_began_
+                                                                     : WallDuration{};
 }
 
 const CommandTotals& CommandRoutes::totals() {
@@ -242,7 +259,8 @@ void CommandRoutes::submit(const HttpRequest& request, const ExchangePointer& ex
     if (!waiter) {
         return;
     }
-    arrivals_.emplace(WallClock::now() - request.unread_for, Arrival{waiter, std::move(submission)});
+    arrivals_.emplace(WallClock::now() - request.unread_for,
+                      Arrival{waiter, std::move(submission), dating_doubt(request)});
     if (request.unread_for >= stall_min || WallClock::now() - awake_at_ >= stall_min) {
         gathering_until_ = WallClock::now() + stall_gathering;
     }
@@ -267,7 +285,7 @@ void CommandRoutes::submit_arrivals() {
     for (auto& next : std::exchange(arrivals_, {})) {
         host_.soon([this, arrived = next.first, arrival = std::move(next.second)](Node& node, Instant now) {
             node.keep_commands(awaited_tickets());
-            const SubmitResult result = host_.submit(now, arrival.submission, arrived);
+            const SubmitResult result = host_.submit(now, arrival.submission, arrived, arrival.doubt);
             if (result.refusal) {
                 arrival.waiter->exchange->reply(refusal_response(*result.refusal, result.reason));
             } else {

@@ -40,6 +40,7 @@ private:
     struct Arrival {
         std::shared_ptr<Waiter> waiter;
         Submission submission;
+        WallDuration doubt{};  // it may have come this much sooner
     };
     // It gets each changed command's newest state, so a slow one misses steps and never an outcome.
     struct Follower {
@@ -52,6 +53,8 @@ private:
 
     [[nodiscard]] Waiter read_wait(const QueryOptions& options, const ExchangePointer& exchange) const;
     void watch_for_stalls();
+    void note_stall(WallTime now);
+    [[nodiscard]] WallDuration dating_doubt(const HttpRequest& request);
     void submit_arrivals();
     void end_wait(const std::shared_ptr<Waiter>& waiter);
     [[nodiscard]] std::vector<Ticket> awaited_tickets() const;
@@ -67,6 +70,8 @@ private:
     WallTime gathering_until_;
     boost::asio::steady_timer gathering_timer_;
     WallTime awake_at_ = WallClock::now();  // when this process was last seen to run
+    WallTime stall_began_;                  // of the last one, or of the last few with no rest between them
+    WallTime stall_ended_;
     boost::asio::steady_timer awake_timer_;
     HeldRequests<Waiter> waiters_{command_waiters_max};
     HeldRequests<Follower> followers_{command_followers_max};

@@ -48,7 +48,8 @@ Candidate weigh(const CommandReport& report, const Claims& claims, const Passing
         return claims.possible.contains(unit);
     });
     const std::array<std::pair<bool, const char*>, 5> obstacles{{
-        {!report.submitted || submission.has_unknown_wait, "its age is unknown, as after a restart"},
+        {!report.submitted || submission.has_unknown_wait || submission.doubtful_wait > Duration{},
+         "its age is unknown, as after a restart"},
         {is_expired, "its expiry has passed"},
         {is_claimed || report.held || report.progress.cancelled_by, "an urgent command came after it"},
         {!is_uuid(submission.retry_key), "its retry key is no UUID, so it could count twice"},

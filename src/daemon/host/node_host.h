@@ -48,7 +48,7 @@ public:
     // Runs `task` with a fresh reading of the clock, then carries out the node's effects.
     void soon(std::function<void(Node&, Instant)> task);
     // Only from such a task. The request `arrived` long before if this process was frozen.
-    SubmitResult submit(Instant now, Submission submission, WallTime arrived);
+    SubmitResult submit(Instant now, Submission submission, WallTime arrived, WallDuration doubt = {});
     // Calls `then` once the write is durable, or with false as soon as the disk fails.
     void once_saved(WriteId write, std::function<void(bool is_saved)> then);
 

@@ -27,6 +27,13 @@ public:
         return tls_.emplace(socket_, *context_);
     }
 
+    [[nodiscard]] bool has_unread_input() {
+        boost::system::error_code ignored;
+        SSL* const ssl = tls_ ? tls_->native_handle() : nullptr;
+        return socket_.available(ignored) > 0 ||
+               (ssl != nullptr && (SSL_has_pending(ssl) != 0 || BIO_ctrl_pending(SSL_get_rbio(ssl)) > 0));
+    }
+
     executor_type get_executor() { return socket_.get_executor(); }
 
     template <typename Buffers, typename Handler>

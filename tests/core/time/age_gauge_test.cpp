@@ -60,9 +60,16 @@ TEST(AgeGauge, CountsTheWaitAtTheConsoleAndMarksWhatWasHeldUp) {
 }
 
 TEST(AgeGauge, AnUnknownWaitDoesNotEndAnExpiry) {
-    const Entry entry{.stamp = time_at(1s), .waited_s = waited_unknown, .expires_after_s = 60};
+    const Entry entry{
+        .stamp = time_at(1s), .waited_s = waited_unknown, .long_wait_s = 300, .expires_after_s = 60};
     EXPECT_EQ(gauge_age(reads(50s), old_view, entry).expiry, Expiry::live);
     EXPECT_NE(gauge_age(reads(61s), old_view, entry).expiry, Expiry::live);
+}
+
+TEST(AgeGauge, ACommandThatNobodyCouldDateIsNotLive) {
+    const Entry entry{.stamp = time_at(1s), .waited_s = waited_unknown, .expires_after_s = 10};
+    EXPECT_EQ(gauge_age(reads(2s), old_view, entry).expiry, Expiry::unknown);
+    EXPECT_EQ(gauge_age(reads(20s), old_view, entry).expiry, Expiry::expired);
 }
 
 TEST(AgeGauge, OnASlowedRadioItTakesTheLeadThatTheEntryTells) {

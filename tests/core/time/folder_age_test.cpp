@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "support/open_bug.h"
+
 namespace emberline {
 namespace {
 
@@ -61,6 +63,16 @@ TEST(FolderAge, SoIsOneThatCameWhileTheOrderStood) {
 TEST(FolderAge, ButNotOneThatCameOnceTheOrderHadPassedTheInstallation) {
     const Entry entry{.stamp = time_at(200s), .waited_s = waited_unknown, .long_wait_s = 90};
     EXPECT_FALSE(after_a_restart().may_follow_submission(entry, {}));
+}
+
+TEST(FolderAge, ABroadcastOfUnknownWaitMayBeOlderThanAnyFolder) {
+    EXPECT_TRUE(
+        after_a_restart().may_follow_submission({.stamp = time_at(200s), .waited_s = waited_unknown}, {}));
+}
+
+TEST(FolderAge, OpenBugSoMayACommandToUnitsWhoseSenderCouldNotDateIt) {
+    const Entry entry{.stamp = time_at(200s), .targets = {NodeId{7}}, .waited_s = waited_unknown};
+    expect_open_bug([&] { EXPECT_TRUE(after_a_restart().may_follow_submission(entry, {})); });
 }
 
 TEST(FolderAge, TheTimeThatItRanWithoutAnOrderCountsAndIsSeldomSaved) {

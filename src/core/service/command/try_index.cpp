@@ -15,14 +15,11 @@ constexpr std::uint64_t volume_pages = 512;
 // An eighth more than the entries that count, for the keys that urgent entries list.
 constexpr std::size_t volumes_max = tries_last_entries / (page_keys * volume_pages) * 9 / 8;
 
-std::string record_of(std::uint64_t page) {
-    return fmt::format("{}{:010}", try_page_prefix, page);
-}
-
 }  // namespace
 
-TryIndex::TryIndex(const Records& records, WriteQueue& writes) : writes_(writes) {
-    for (const auto& [record, bytes] : records_under(records, try_page_prefix)) {
+TryIndex::TryIndex(const Records& records, WriteQueue& writes, std::string_view prefix)
+    : writes_(writes), prefix_(prefix) {
+    for (const auto& [record, bytes] : records_under(records, prefix_)) {
         BitReader in{bytes};
         std::vector<std::uint64_t> page(bytes.size() / sizeof(Key));
         std::ranges::generate(page, [&] { return in.bits(hash_bits); });
@@ -37,6 +34,10 @@ TryIndex::TryIndex(const Records& records, WriteQueue& writes) : writes_(writes)
     for (Volume& volume : volumes_) {
         std::ranges::sort(volume.keys);
     }
+}
+
+std::string TryIndex::record_of(std::uint64_t page) const {
+    return fmt::format("{}{:010}", prefix_, page);
 }
 
 TryIndex::Volume& TryIndex::volume_of(std::uint64_t page) {
@@ -65,15 +66,23 @@ void TryIndex::add(std::uint64_t hash, LogIndex index) {
     writes_.put(record_of(page_.front()), std::move(bytes));
 }
 
-std::vector<LogIndex> TryIndex::find(std::uint64_t hash, LogIndex end) const {
-    std::vector<LogIndex> found;
+std::vector<std::uint32_t> TryIndex::words_of(std::uint64_t hash) const {
+    std::vector<std::uint32_t> words;
     for (const Volume& volume : volumes_) {
         for (auto key = std::ranges::lower_bound(volume.keys, hash << half_bits);
              key != volume.keys.end() && *key >> half_bits == lowest_bits(hash, half_bits); ++key) {
-            const LogIndex back = lowest_bits(end - *key, half_bits);
-            if (back > 0 && back < end && back <= tries_last_entries) {
-                found.push_back(end - back);
-            }
+            words.push_back(static_cast<std::uint32_t>(*key));
+        }
+    }
+    return words;
+}
+
+std::vector<LogIndex> TryIndex::find(std::uint64_t hash, LogIndex end) const {
+    std::vector<LogIndex> found;
+    for (const std::uint32_t word : words_of(hash)) {
+        const LogIndex back = lowest_bits(end - word, half_bits);
+        if (back > 0 && back < end && back <= tries_last_entries) {
+            found.push_back(end - back);
         }
     }
     std::ranges::sort(found);

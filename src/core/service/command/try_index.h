@@ -14,11 +14,13 @@ inline constexpr LogIndex tries_last_entries = 8'000'000;
 // them.
 class TryIndex {
 public:
-    TryIndex(const Records& records, WriteQueue& writes);
+    TryIndex(const Records& records, WriteQueue& writes, std::string_view prefix = try_page_prefix);
 
     void add(std::uint64_t hash, LogIndex index);
     // Rising, and among the `tries_last_entries` before `end`.
     [[nodiscard]] std::vector<LogIndex> find(std::uint64_t hash, LogIndex end) const;
+    // The low half of each number that was added with this hash.
+    [[nodiscard]] std::vector<std::uint32_t> words_of(std::uint64_t hash) const;
 
 private:
     using Key = std::uint64_t;  // the low halves of a hash and an index
@@ -30,8 +32,10 @@ private:
     };
 
     Volume& volume_of(std::uint64_t page);
+    [[nodiscard]] std::string record_of(std::uint64_t page) const;
 
     WriteQueue& writes_;
+    std::string_view prefix_;
     std::deque<Volume> volumes_;          // oldest first
     std::vector<std::uint64_t> page_{0};  // the newest, as it is saved: its number, and then its keys
 };

@@ -65,7 +65,9 @@ struct Submission {
     // Only if another console has passed it on: the marks of what it overtook there. It overtakes only those
     // here, and keeps that console's roster_number.
     std::optional<std::vector<RetryTag>> passed_marks;
-    Duration lay_unread{};                 // the part of `waited` that its host has measured itself
+    Duration lay_unread{};  // the part of `waited` that its host has measured itself
+    Duration
+        doubtful_wait{};  // it may have waited this much longer: its expiry counts that, and its place not
     std::optional<Duration> given_within;  // for its place among the others, if `waited` says nothing of that
     // By the roster's kinds, as its host reads its words: the targets that it is for, and the members of its
     // zones that it is not for. Both rise.
@@ -150,6 +152,7 @@ struct CommandReport {
     bool held = false;                 // an urgent command cancels it, unless that proves to be a retry
     bool awaits_index = false;         // it is queued until its log has the condition's entry
     std::optional<Instant> submitted;  // nothing if that was in an earlier boot
+    bool is_inherited = false;  // from the mesh that this one succeeds, so no target can check its proof
 };
 
 enum class Refusal : std::uint8_t {

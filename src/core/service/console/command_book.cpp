@@ -87,8 +87,10 @@ CommandUpdate told_progress(const BookedCommand& command) {
     return progress;
 }
 
-CommandBook::CommandBook(const Records& records, WriteQueue& writes, Seed seed)
-    : writes_(writes), next_ticket_(first_ticket_min + Random{seed}.below(first_ticket_spread)) {
+CommandBook::CommandBook(const Records& records, WriteQueue& writes, Seed seed, Heir heir)
+    : writes_(writes),
+      heir_(std::move(heir)),
+      next_ticket_(first_ticket_min + Random{seed}.below(first_ticket_spread)) {
     for (const auto& [key, bytes] : records_under(records, command_key_prefix)) {
         std::optional<CommandRecord> record = decode_command(bytes);
         if (record && key == command_key(record->progress.ticket) && !commands_.contains(record->sequence)) {
@@ -194,6 +196,7 @@ void CommandBook::forget_overdue() {
 }
 
 void CommandBook::forget(BookedCommand& command) {
+    heir_(command);
     writes_.erase(command_key(command.progress.ticket));
     erase(command);
 }

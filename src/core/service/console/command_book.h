@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <set>
 
@@ -30,7 +31,11 @@ struct BookedCommand : CommandRecord {
 // A reference to a command lasts until it is settled and the next one is added.
 class CommandBook {
 public:
-    CommandBook(const Records& records, WriteQueue& writes, Seed seed);
+    // It is given each command as that is forgotten, in time for the same write.
+    using Heir = std::function<void(const CommandRecord&)>;
+
+    CommandBook(
+        const Records& records, WriteQueue& writes, Seed seed, Heir heir = [](const CommandRecord&) {});
 
     BookedCommand& add(Instant now, Submission submission);
     // For one that was never saved: it was refused after all. Its last update says `saving`.
@@ -79,6 +84,7 @@ private:
     void erase(BookedCommand& command);
 
     WriteQueue& writes_;
+    Heir heir_;
     Ticket next_ticket_;
     std::map<std::uint64_t, BookedCommand> commands_;
     std::map<Ticket, BookedCommand*> by_ticket_;

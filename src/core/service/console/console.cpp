@@ -104,11 +104,16 @@ Console::Console(NodeId self, const Recovered& recovered, OwnLog log, WriteQueue
     : log_(std::move(log)),
       tries_(self, log_),
       can_sign_(prover.can_sign()),
-      book_(recovered.records, writes, seed),
+      endings_(recovered.records, writes),
+      book_(recovered.records, writes, seed,
+            [this](const CommandRecord& forgotten) {
+                endings_.keep(forgotten);
+                tries_.note_forgotten(forgotten);
+            }),
       queue_({book_, log_, tries_, writes,
               [this](BookedCommand& command, LogIndex index) { return place(command, index); }},
              recovered, prover, pace) {
-    take_former_keys(recovered.records, writes, log_.repeats.index());
+    take_former_keys(recovered.records, writes, log_.repeats.index(), endings_);
 }
 
 SubmitResult Console::submit(Instant now, Submission submission, std::optional<SubmitResult> obstacle) {
@@ -156,7 +161,7 @@ std::optional<SubmitResult> Console::answer_retry(Instant now, const Submission&
                 fmt::format("this retry key may belong to entry {}, which is being refilled", earlier.index));
         }
         if (earlier.kind == EarlierTry::Kind::logged ||
-            (earlier.kind == EarlierTry::Kind::cancelled && !has_failed &&
+            (earlier.kind == EarlierTry::Kind::cancelled && !has_failed && !endings_.find(submission) &&
              !queue_.log_leaves_a_target(submission))) {
             const bool was_in_doubt = has_failed && booked->progress.state == CommandState::in_doubt;
             BookedCommand& command =
@@ -167,13 +172,27 @@ std::optional<SubmitResult> Console::answer_retry(Instant now, const Submission&
             return repeated(command);
         }
     }
-    return booked != nullptr ? std::optional{repeated(*booked)} : std::nullopt;
+    return booked != nullptr ? repeated(*booked) : recall_ending(now, submission);
+}
+
+std::optional<SubmitResult> Console::recall_ending(Instant now, const Submission& retry) {
+    std::optional<CommandEnding> ending = endings_.find(retry);
+    ending = ending ? ending : former_ending(endings_, retry);
+    if (!ending || !may_have_been_sent(retry)) {
+        return std::nullopt;
+    }
+    BookedCommand& command = book_.add(now, retry);
+    queue_.end_as(*ending, command);
+    return repeated(command);
 }
 
 CommandReport Console::report_of(const BookedCommand& command) const {
-    return {command.submission, told_progress(command),
+    return {command.submission,
+            told_progress(command),
             command.told == CommandState::queued && queue_.is_claimed(command),
-            queue_.awaits_index(command.progress.ticket), command.submitted};
+            queue_.awaits_index(command.progress.ticket),
+            command.submitted,
+            command.saved_index && *command.saved_index <= log_.inherited};
 }
 
 std::optional<CommandReport> Console::report(Ticket ticket) const {
@@ -201,7 +220,12 @@ void Console::on_own_entry(LogIndex index, const StoredEntry& stored) {
         }
         return;
     }
-    const bool is_news = is_judged && !std::exchange(command->is_judged, true);
+    // Its first try may be among the entries that this console gave up, and it will never learn that.
+    const bool stays_unjudged = stored.verdict == Verdict::unknown && !stored.repeat_of &&
+                                log_.state.base.index > 0 && !is_first_try(*command) &&
+                                !try_tag_of(entry).value_or(TryTag{}).is_checked;
+    const bool is_news =
+        is_judged && !std::exchange(stays_unjudged ? command->seems_new : command->is_judged, true);
     if (!log_.state.gaps.empty() &&
         (is_first_try(*command) || (!is_uuid(command->submission.retry_key) && queue_.knows_own_entries()))) {
         command->seems_new = true;

@@ -4,6 +4,7 @@
 
 #include "core/replica/log/stored_entry.h"
 #include "core/service/console/command_queue.h"
+#include "core/service/console/endings.h"
 
 namespace emberline {
 
@@ -36,6 +37,7 @@ public:
 
 private:
     [[nodiscard]] std::optional<SubmitResult> answer_retry(Instant now, const Submission& submission);
+    [[nodiscard]] std::optional<SubmitResult> recall_ending(Instant now, const Submission& retry);
     [[nodiscard]] std::optional<SubmitResult> check(const Submission& submission) const;
     [[nodiscard]] BookedCommand* command_stamped(const Entry& entry) const;
     void note_unbooked(const Entry& entry);
@@ -48,6 +50,7 @@ private:
     Deduplicator tries_;
     bool can_sign_;
     bool has_found_tries_ = false;
+    Endings endings_;
     CommandBook book_;
     CommandQueue queue_;
 };

@@ -72,14 +72,15 @@ std::vector<Entry> Deduplicator::countermands_of(const CommandRecord& command) c
 EarlierTry Deduplicator::earlier_try(const CommandRecord& command, const Entry* clear) const {
     const Submission& submission = command.submission;
     const TryTag tag = tag_of(command);
+    const EarlierTry former = former_try(command);
+    if (former.kind == Kind::logged || former.kind == Kind::not_yet) {
+        return former;
+    }
     if (!submission.address_fault.empty()) {  // its names meant something when it was first sent
         return find(mark_of(shortened(tag), submission.payload), [&](const Entry& entry) {
             const std::optional<TryTag> other = try_tag_of(entry);
             return other && have_same_hash(*other, tag) && entry.payload == submission.payload;
         });
-    }
-    if (const EarlierTry former = former_try(command); former.kind != Kind::none) {
-        return former;
     }
     Entry next = clear != nullptr ? *clear : entry_of(submission);
     if (clear == nullptr && tag.is_remainder && !remaining_targets(command).empty()) {
@@ -87,7 +88,8 @@ EarlierTry Deduplicator::earlier_try(const CommandRecord& command, const Entry* 
     }
     next.console = self_;
     next.retry_tag = packed(tag);
-    return log_.repeats.before_sending(std::move(next));
+    const EarlierTry earlier = log_.repeats.before_sending(std::move(next));
+    return former.kind == Kind::cancelled && earlier.kind != Kind::logged ? former : earlier;
 }
 
 EarlierTry Deduplicator::former_try(const CommandRecord& command) const {
@@ -103,11 +105,30 @@ EarlierTry Deduplicator::former_try(const CommandRecord& command) const {
             return earlier;
         }
     }
-    return {};
+    const RetryTag tag = former_tags_of(submission, command.progress.ticket).front();
+    EarlierTry urgent = find(tag, [&](const Entry& entry) {
+        return entry.console == self_ && !try_tag_of(entry) && std::ranges::count(entry.overtaken, tag) > 0;
+    });
+    urgent.kind = urgent.kind == Kind::logged ? Kind::cancelled : urgent.kind;
+    return urgent;
+}
+
+// A former tag may be of the units that its names meant then.
+void Deduplicator::note_forgotten(const CommandRecord& command) const {
+    const std::optional<LogIndex> index = command.progress.index;
+    if (has_key(command) && goes_by_names(command.submission) && index && *index <= log_.former_through()) {
+        log_.repeats.index().add(stem_of(former_tags_of(command.submission, 0).front()), *index);
+    }
 }
 
 void Deduplicator::note_unbooked(const Entry& entry) const {
-    if (!entry.retry_tag && entry.proof.kind == ProofKind::none && entry.index <= log_.former_through()) {
+    if (entry.index > log_.former_through()) {
+        return;
+    }
+    for (const std::uint64_t trace : traces_in(entry)) {
+        log_.repeats.index().add(trace, entry.index);
+    }
+    if (!entry.retry_tag && entry.proof.kind == ProofKind::none) {
         log_.repeats.index().add(hash_of_untagged(entry.payload), entry.index);
     }
 }
@@ -129,6 +150,14 @@ LogIndex Deduplicator::hidden_former_try(const CommandRecord& command, bool know
         }
         if (const Entry entry = open_entry(index, *stored);
             entry.console == self_ && !entry.retry_tag && has_content_of(submission, entry)) {
+            return index;
+        }
+    }
+    for (const std::uint64_t trace : traces_of(submission)) {
+        const auto may_be_it = [&](const Entry& entry) {
+            return is_own(entry) && may_speak_of(entry, submission);
+        };
+        if (const LogIndex index = find(trace, may_be_it).index; index > 0) {
             return index;
         }
     }

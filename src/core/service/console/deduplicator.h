@@ -19,10 +19,11 @@ public:
     // Among the judged entries of earlier releases alone.
     [[nodiscard]] EarlierTry former_try(const CommandRecord& command) const;
     // The newest index that may hold a try from an earlier release, though former_try() cannot find one: an
-    // entry with no tag, or one that was given up. 0 for none.
+    // entry with no tag, one that was given up, or one whose names may have moved. 0 for none.
     [[nodiscard]] LogIndex hidden_former_try(const CommandRecord& command, bool knows_own_skipped) const;
     // Takes each entry that another disk sent under this console's id, as it joins the log's prefix.
     void note_unbooked(const Entry& entry) const;
+    void note_forgotten(const CommandRecord& command) const;
     // With the flags that follow from the command itself.
     [[nodiscard]] TryTag tag_of(const CommandRecord& command) const;
     // Those by which an urgent entry cancels any try of it.

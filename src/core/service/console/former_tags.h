@@ -1,8 +1,7 @@
 // The retry keys of disk formats 2 and 3. Only their own console finds those in the log.
 #pragma once
 
-#include "core/service/command/try_index.h"
-#include "core/service/console/command.h"
+#include "core/service/console/endings.h"
 
 namespace emberline {
 
@@ -13,7 +12,15 @@ inline constexpr std::chrono::hours former_keys_last{72};
 [[nodiscard]] std::array<RetryTag, 3> former_tags_of(const Submission& submission, Ticket ticket);
 // The first release sent no tag, so the log's index has such an entry by this.
 [[nodiscard]] std::uint64_t hash_of_untagged(ByteView payload);
-// Moves the keys from the console's own records into the log's index.
-void take_former_keys(const Records& records, WriteQueue& writes, TryIndex& index);
+// Further hashes by which its own console's index must have a tagged entry of those formats, or a list.
+[[nodiscard]] std::vector<std::uint64_t> traces_in(const Entry& entry);
+// Those under which an entry may lie of which may_speak_of() holds.
+[[nodiscard]] std::vector<std::uint64_t> traces_of(const Submission& retry);
+// Whether the entry may be a try of that command, or cancel one. It has no names to prove that by.
+[[nodiscard]] bool may_speak_of(const Entry& entry, const Submission& retry);
+
+// Moves the keys from the console's own records into the log's index, or among the endings.
+void take_former_keys(const Records& records, WriteQueue& writes, TryIndex& index, Endings& endings);
+[[nodiscard]] std::optional<CommandEnding> former_ending(const Endings& endings, const Submission& retry);
 
 }  // namespace emberline

@@ -33,7 +33,7 @@ void set_wait(Entry& entry, Duration wait, bool is_whole) {
     const std::int64_t seconds = std::chrono::ceil<std::chrono::seconds>(wait).count();
     entry.waited_s =
         is_whole && seconds < waited_unknown ? static_cast<std::uint8_t>(seconds) : waited_unknown;
-    if (entry.waited_s == waited_unknown && (entry.zone || !entry.targets.empty())) {
+    if (entry.waited_s == waited_unknown && (entry.zone || !entry.targets.empty() || entry.expires_after_s)) {
         entry.long_wait_s =
             static_cast<std::uint32_t>(std::clamp<std::int64_t>(seconds, 0, carried_seconds_max));
     }
@@ -49,23 +49,24 @@ Stamp Packer::mesh_time_at(Instant instant) const {
 // assumes anyway.
 void Packer::date(Entry& entry, const BookedCommand& command, Instant leaves, Stamp lead) const {
     const Submission& submission = command.submission;
+    if (const std::optional<Instant> expiry = line_.expiry_of(command); expiry && submission.expiry_travels) {
+        entry.expires_after_s =
+            std::chrono::floor<std::chrono::seconds>(pace_.real(std::max(*expiry - leaves, Duration{})))
+                .count();
+    }
     if (submission.has_unknown_wait) {
         entry.waited_s = waited_unknown;
     } else if (!command.submitted) {
         set_wait(entry, pace_.real((mesh_time_at(leaves) - command.came_at.value_or(0)) * stamp_tick), false);
     } else if (const Duration wait = leaves - *command.submitted;
-               !submission.targets.empty() || submission.waited > Duration{} ||
+               !submission.targets.empty() || submission.waited + submission.doubtful_wait > Duration{} ||
                wait / stamp_tick + lead > untold_wait_max) {
-        set_wait(entry, pace_.real(wait) + submission.waited, true);
+        set_wait(entry, pace_.real(wait) + submission.waited + submission.doubtful_wait,
+                 submission.doubtful_wait == Duration{});
     }
     // A slowed radio makes even the usual lead many seconds long.
     if (lead > ordering::usual_lead_max || (pace_.is_slowed() && !submission.targets.empty())) {
         entry.lead = static_cast<std::uint32_t>(std::min<Stamp>(lead, carried_lead_max));
-    }
-    if (const std::optional<Instant> expiry = line_.expiry_of(command); expiry && submission.expiry_travels) {
-        entry.expires_after_s =
-            std::chrono::floor<std::chrono::seconds>(pace_.real(std::max(*expiry - leaves, Duration{})))
-                .count();
     }
 }
 

@@ -14,6 +14,23 @@ void write_text(BitWriter& out, const std::string& text) {
     out.blob(Bytes(text.begin(), text.end()));
 }
 
+void write_words(BitWriter& out, const Submission& submission) {
+    out.blob(submission.payload);
+    out.flag(submission.urgent);
+    out.number(submission.if_quiet_since ? *submission.if_quiet_since + 1 : 0);
+    write_text(out, plain_name(submission.zone));
+    write_text(out, plain_name(submission.subject));
+}
+
+void write_address(BitWriter& out, const Submission& submission, std::uint64_t names_typed) {
+    out.bits(names_typed, hash_bits);
+    if (submission.zone.empty() && names_typed == 0) {
+        for (const NodeId target : submission.targets) {
+            out.bits(static_cast<std::uint64_t>(target), node_bits);
+        }
+    }
+}
+
 bool is_broadcast(const Submission& submission) {
     return submission.targets.empty() && submission.address_fault.empty();
 }
@@ -46,17 +63,8 @@ TryTag tag_of(const Submission& submission, NodeId console, Ticket ticket) {
     write_text(out, plain_key(submission.retry_key));
     out.number(submission.retry_key.empty() ? ticket : 0);
     out.bits(static_cast<std::uint64_t>(is_uuid(submission.retry_key) ? no_node : console), node_bits);
-    out.blob(submission.payload);
-    out.flag(submission.urgent);
-    out.number(submission.if_quiet_since ? *submission.if_quiet_since + 1 : 0);
-    write_text(out, plain_name(submission.zone));
-    write_text(out, plain_name(submission.subject));
-    out.bits(submission.names_typed, hash_bits);
-    if (submission.zone.empty() && submission.names_typed == 0) {
-        for (const NodeId target : submission.targets) {
-            out.bits(static_cast<std::uint64_t>(target), node_bits);
-        }
-    }
+    write_words(out, submission);
+    write_address(out, submission, submission.names_typed);
     return {lowest_bits(XXH3_64bits(out.bytes().data(), out.bytes().size()), retry_tag_bits_max)};
 }
 
@@ -75,6 +83,24 @@ bool is_same_command(const Submission& first, const Submission& retry) {
         (first.targets == retry.targets && (!retry.targets.empty() || is_broadcast(retry)));
     return typed(first) == typed(retry) && is_same_name(first.zone, retry.zone) &&
            is_same_name(first.subject, retry.subject) && (!first.zone.empty() || has_same_units);
+}
+
+std::vector<std::uint64_t> hashes_of(const Submission& submission) {
+    std::vector<std::uint64_t> names;
+    const auto add = [&](std::uint64_t names_typed) {
+        BitWriter out;
+        write_text(out, plain_key(submission.retry_key));
+        write_words(out, submission);
+        write_address(out, submission, names_typed);
+        names.push_back(XXH3_64bits(out.bytes().data(), out.bytes().size()));
+    };
+    if (goes_by_names(submission)) {
+        add(submission.names_typed);
+    }
+    if (!goes_by_names(submission) || !submission.targets.empty()) {
+        add(0);
+    }
+    return names;
 }
 
 bool has_content_of(const Submission& submission, const Entry& entry) {

@@ -17,8 +17,14 @@ namespace emberline {
 
 // For Submission::names_typed. A list of ids alone gives 0.
 [[nodiscard]] std::uint64_t hash_of_names(std::string_view list);
+// An earlier try of it may have meant other units.
+[[nodiscard]] inline bool goes_by_names(const Submission& submission) {
+    return submission.zone.empty() && submission.names_typed != 0;
+}
 // Whether both ask for the same. What the roster made of it may have changed in between.
 [[nodiscard]] bool is_same_command(const Submission& first, const Submission& retry);
+// Hashes, of which two keyed submissions share one if they have one key and are the same command.
+[[nodiscard]] std::vector<std::uint64_t> hashes_of(const Submission& submission);
 // Whether the submission could have become this entry, whatever its tag.
 [[nodiscard]] bool has_content_of(const Submission& submission, const Entry& entry);
 

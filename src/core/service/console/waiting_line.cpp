@@ -72,7 +72,9 @@ std::optional<Instant> WaitingLine::expiry_of(const BookedCommand& command) cons
     if (!command.submitted || !command.submission.expiry) {
         return std::nullopt;
     }
-    const Duration left = std::max(*command.submission.expiry - command.submission.waited, Duration{});
+    const Duration left =
+        std::max(*command.submission.expiry - command.submission.waited - command.submission.doubtful_wait,
+                 Duration{});
     return *command.submitted + pace_.on_clock(left);
 }
 

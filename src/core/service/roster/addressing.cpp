@@ -1,5 +1,7 @@
 #include "core/service/roster/addressing.h"
 
+#include <fmt/core.h>
+
 #include <set>
 
 #include "core/base/short_text.h"
@@ -14,6 +16,13 @@ namespace {
 std::string other_spelling(std::string_view typed) {
     std::string former = former_name(typed);
     return former == plain_name(typed) || short_text_fault(former) ? "" : former;
+}
+
+// The last entry that may have reached the unit through a zone that a condition would miss. While the log has
+// no record of its zones, the unit heeds those that it was in by itself.
+LogIndex last_of_unknown_zones(const RosterLog& roster, NodeId unit) {
+    const LogIndex known = roster.zones_known_after(unit);
+    return known == end_of_log ? 0 : std::min(known, roster.zones_recorded_after(unit) - 1);
 }
 
 bool needs_roster(const Submission& submission) {
@@ -49,6 +58,12 @@ std::optional<std::string> complete_address(Submission& submission, const Roster
     } else if (submission.if_quiet_since && submission.subject.empty()) {
         std::set<NameCode> zones;
         for (const NodeId target : submission.targets) {
+            if (const LogIndex known = last_of_unknown_zones(roster, target);
+                *submission.if_quiet_since < known) {
+                return fmt::format(
+                    "the zones of {} are not known before index {}, so a condition must start there or later",
+                    roster.directory().name_of(target), known);
+            }
             std::ranges::transform(roster.zones(target, *submission.if_quiet_since + 1, end_of_log),
                                    std::inserter(zones, zones.end()), code_of);
         }

@@ -1,0 +1,51 @@
+"""Bytes that follow a request to a frozen console do not make its command younger."""
+
+import contextlib
+import signal
+import ssl
+import time
+
+import pytest
+from live_mesh import eventually
+from test_tls import ask, connect
+
+
+def say_goodbye(link):
+    link.sock.setblocking(False)
+    with contextlib.suppress(ssl.SSLWantReadError):
+        link.sock.unwrap()
+
+
+def begin_another_request(link):
+    link.sock.sendall(b"GET /v1/status HTTP/1.1\r\n")
+
+
+def give_in_a_stall(console, expiry_s, follow):
+    console.send(b"hello", wait="delivered")
+    with connect(console) as link:
+        ask(link, console, "GET", "/v1/status").read()
+        console.process.send_signal(signal.SIGSTOP)
+        time.sleep(0.3)
+        target = f"/v1/commands?wait=queued&expiry_s={expiry_s}"
+        link.request("POST", target, b"open", {"Authorization": f"Bearer {console.token}"})
+        time.sleep(2.2)
+        follow(link)
+        console.process.send_signal(signal.SIGCONT)
+
+        def settled():
+            commands = console.call("GET", "/v1/commands").lines
+            return [one for one in commands if one["text"] == "open" and (one["index"] or one["state"] == "expired")]
+
+        return eventually(settled)[0]
+
+
+@pytest.mark.parametrize("follow", [say_goodbye, begin_another_request])
+def test_a_command_that_expired_in_the_stall_is_not_sent(lone_console, follow):
+    assert give_in_a_stall(lone_console, 2, follow)["state"] == "expired"
+
+
+def test_one_that_cannot_have_expired_is_live_and_claims_no_greatest_age(lone_console):
+    give_in_a_stall(lone_console, 3600, say_goodbye)
+    lone_console.send(b"last", wait="delivered")
+    entry = lone_console.call("GET", "/v1/log", stale="true", **{"from": 2}).lines[0]
+    assert (entry["text"], entry["expiry"], entry["age_max_s"]) == ("open", "live", None)
