@@ -73,6 +73,7 @@ struct Submission {
     // zones that it is not for. Both rise.
     std::vector<NodeId> addressees;
     std::vector<NodeId> bystanders;
+    std::optional<Duration> arrived;  // on its host's own clock, which orders requests more exactly
 };
 
 enum class CommandState : std::uint8_t {

@@ -22,6 +22,13 @@ bool is_dated(const Submission& submission) {
     return submission.given_within || submission.waited < expiry_max;
 }
 
+// Its client tells of no wait, and it reached the host no sooner, within a tick of the kernel's.
+bool arrived_after(const Submission& submission, const Submission& urgent) {
+    constexpr std::chrono::milliseconds tick{20};
+    return dating_error(submission) == Duration{} && urgent.arrived &&
+           submission.arrived >= *urgent.arrived - tick;
+}
+
 bool has(const std::vector<NodeId>& units, NodeId unit) {
     return std::ranges::binary_search(units, unit);
 }
@@ -84,8 +91,8 @@ bool Precedence::was_given_before(const BookedCommand& command, const Passer& pa
         return false;
     }
     if (command.sequence > urgent.sequence) {
-        return given && given < passer.given_from && is_dated(command.submission) &&
-               !line_.expired_on_its_way(command);
+        return given && given < passer.given_from && !arrived_after(command.submission, urgent.submission) &&
+               is_dated(command.submission) && !line_.expired_on_its_way(command);
     }
     return !(line_.expired_on_its_way(urgent) && given > line_.placed_at(urgent).value() + dating_error_max);
 }
@@ -117,7 +124,7 @@ std::vector<Passer> Precedence::passers_of(const BookedCommand& command) const {
         const Passer next = passer(*urgent);
         if (urgent->claim != Claim::none && is_older(command, next)) {
             passers.push_back(next);
-        } else if (came_first && !urgent->submitted && next.given_from && next.given_from <= given) {
+        } else if (came_first && !urgent->submitted && next.index && !(given < next.given_from)) {
             break;
         }
     }

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "core/service/command/command_pack.h"
+#include "core/service/command/countermand.h"
 #include "core/service/proof/authority.h"
 #include "core/service/proof/verifier.h"
 #include "core/support/console_rig.h"
@@ -208,6 +209,13 @@ TEST_F(Proofs, OneThatIsMissingOrTooWeakIsForgedEverywhere) {
     inject({.payload = Bytes(200)}, siren);
     inject({.payload = bytes_of("open"), .proof = {ProofKind::in_pack}});
     EXPECT_THAT(findings_at(siren), testing::AllOf(testing::SizeIs(8), Each(forged)));
+}
+
+TEST_F(Proofs, ALoneCountermandOfAnyLengthNeedsASignature) {
+    for (const std::size_t marks : {1U, 30U}) {
+        inject({.payload = lone_countermand({.targets = {gate}, .overtaken = std::vector<TryMark>(marks)})});
+    }
+    EXPECT_THAT(findings_at(siren), ElementsAre(forged, forged));
 }
 
 TEST_F(Proofs, OneTargetCannotMakeAnothersMac) {

@@ -1,0 +1,143 @@
+// Which commands an urgent one overtakes, and at which units.
+#include <gmock/gmock.h>
+
+#include "core/service/command/countermand.h"
+#include "core/support/console_rig.h"
+#include "support/open_bug.h"
+
+namespace emberline {
+namespace {
+
+using namespace std::chrono_literals;
+using enum CommandState;
+using testing::ElementsAre;
+
+constexpr NodeId gate{4};
+constexpr NodeId siren{5};
+
+Submission keyed(char digit, Submission submission) {
+    submission.retry_key = std::string{"9f1c2d3e-aaaa-4bbb-8ccc-00000000000"} + digit;
+    return submission;
+}
+
+Submission after(Duration wait, Submission submission) {
+    submission.waited = wait;
+    return submission;
+}
+
+Submission to_north(Submission submission) {
+    submission.zone = "north";
+    return submission;
+}
+
+TEST(Precedence, ACommandThatWasGivenFirstIsOlderThoughItComesLater) {
+    ConsoleRig rig;
+    rig.admit();
+    rig.submit(urgent("close", {gate}));
+    rig.deliver(rig.stamp_entry());
+    rig.queue().on_accepted(rig.now += 2s, rig.source.stamp);
+    rig.be_heard();
+    EXPECT_EQ(rig.state(rig.submit(after(3s, lasting("open", {gate})))), cancelled);
+    EXPECT_EQ(rig.state(rig.submit(after(1s, lasting("open", {gate})))), queued);
+
+    const Submission late = keyed('1', lasting("open", {gate}));
+    rig.submit(after(3s, late));
+    EXPECT_TRUE(is_lone_countermand(rig.deliver(rig.stamp_entry()).payload));
+    ConsoleRig other{1, NodeId{2}};
+    other.admit();
+    other.submit(late);
+    EXPECT_EQ(rig.deliver(other.stamp_entry()).verdict, Verdict::repeat);
+}
+
+TEST(Precedence, TwoCommandsWithOneRoughDateKeepTheirOrder) {
+    ConsoleRig rig;
+    rig.submit(after(900ms, urgent("close", {gate})));
+    EXPECT_EQ(rig.state(rig.submit(after(950ms, lasting("open", {gate})))), queued);
+    EXPECT_EQ(rig.state(rig.submit(after(expiry_max, lasting("open", {gate})))), queued);
+}
+
+// It was given at 10 s, and its forwarder knows only that it came after `known`.
+CommandState fate_before_an_undated_one(Duration known) {
+    ConsoleRig rig;
+    rig.now += 5s;
+    const Ticket open = rig.submit(lasting("open", {gate}));
+    rig.now += 10s;
+    Submission close = after(expiry_max, urgent("close", {gate}));
+    close.expiry = expiry_default;
+    close.given_within = 15s - known;
+    rig.submit(close);
+    return rig.state(open);
+}
+
+TEST(Precedence, AnUndatedOneThatIsTooOldToSendOvertakesWhatCameBeforeItsForwarderStopped) {
+    EXPECT_EQ(fate_before_an_undated_one(8s), cancelled);
+}
+
+TEST(Precedence, OpenBugAndWhatCameAfterThatButBeforeItself) {
+    expect_open_bug([] { EXPECT_EQ(fate_before_an_undated_one(0s), cancelled); });
+}
+
+TEST(Precedence, AZonesSoundLeavesItsGatesTheirClose) {
+    ConsoleRig rig;
+    Submission close = to_north(lasting("close", {gate, siren}));
+    Submission sound = to_north(urgent("sound", {gate, siren}));
+    close.addressees = sound.bystanders = {gate};
+    close.bystanders = sound.addressees = {siren};
+    rig.submit(close);
+    rig.submit(sound);
+    rig.admit();
+    rig.stamp();
+    const Entry entry = open_entry(2, rig.stamp_entry());
+    EXPECT_THAT(entry.zone.value().except, ElementsAre());
+    EXPECT_THAT(entry.passed_by, ElementsAre());
+}
+
+TEST(Precedence, NoRoutineCommandPassesAHeldOneToAZoneThatItsTargetMayJoin) {
+    ConsoleRig rig;
+    rig.submit(to_north(lasting("open", {NodeId{1}, siren})));
+    rig.submit(keyed('1', urgent("sound", {siren})));
+    rig.submit(lasting("close", {gate}));
+    rig.admit();
+    rig.stamp();
+    EXPECT_FALSE(rig.queue().has_next());
+}
+
+TEST(Precedence, ACommandThatWasPassedOnIsNeitherRefusedNorCalledCancelled) {
+    ConsoleRig rig;
+    Submission early = keyed('1', lasting("open", {NodeId{1}}));
+    Submission both = keyed('2', lasting("open", {gate, siren}));
+    early.if_quiet_since = 9;
+    early.first_try = both.first_try = true;
+    const std::array tickets{rig.submit(early), rig.submit(both)};
+    for (const Ticket ticket : tickets) {
+        std::ignore = rig.queue().offer(ticket);
+    }
+    rig.submit(urgent("close", {gate}));
+    rig.queue().on_timer(rig.now += condition_patience);
+    ASSERT_TRUE(rig.console->report(tickets[0]));
+    EXPECT_EQ(rig.state(tickets[0]), in_doubt);
+    rig.boot();
+    EXPECT_EQ(rig.progress(tickets[1]).receipts.front().state, ReceiptState::unknown);
+}
+
+TEST(Precedence, ARetryWhoseNamesAreGoneIsNotConfirmedByWhatWasLeftOfIt) {
+    ConsoleRig rig;
+    ConsoleRig other{1, NodeId{2}};
+    Submission close = keyed('1', lasting("close", {gate, siren}));
+    close.by_name = true;
+    close.names_typed = 7;
+    rig.submit(close);
+    rig.submit(urgent("open", {gate}));
+    rig.admit();
+    other.deliver(rig.stamp_entry());
+    other.deliver(rig.stamp_entry());
+    close.targets.clear();
+    close.address_fault = "no unit has that name";
+    CommandUpdate told = other.progress(other.submit(close));
+    ASSERT_EQ(told.receipts.size(), 1U);
+    told.receipts.front().state = ReceiptState::done;
+    EXPECT_FALSE(is_confirmed(told));
+}
+
+}  // namespace
+}  // namespace emberline
