@@ -13,6 +13,9 @@ void require_whole_bundle(const std::filesystem::path& source);
 std::optional<std::filesystem::path> keep_other_bundle(const std::filesystem::path& source,
                                                        const std::filesystem::path& folder);
 
+// Whether `folder` holds a bundle of the same mesh as `source`.
+[[nodiscard]] bool is_in_mesh_of(const std::filesystem::path& source, const std::filesystem::path& folder);
+
 // Whose log is in `data`. That folder says so itself; the bundle in `folder` is asked only if its seal is
 // lost. Nothing if it has no log. Throws InputError if neither can tell.
 [[nodiscard]] std::optional<NodeConfig> owner_of_data(const std::filesystem::path& data,

@@ -85,8 +85,10 @@ ExitCode run_install(const InstallOptions& options, Output& output) {
     const auto data = weakly_canonical((absolute(options.folder) / ".." / "data").lexically_normal());
     const std::optional<NodeConfig> predecessor = require_no_lost_entries(options, data, output);
     // An earlier successor of the same mesh may have been installed here.
-    for (const std::filesystem::path& earlier : kept_data_folders(data)) {
-        require_no_lost_entries(options, earlier, output);
+    if (!is_in_mesh_of(options.source, options.folder)) {
+        for (const std::filesystem::path& earlier : kept_data_folders(data)) {
+            require_no_lost_entries(options, earlier, output);
+        }
     }
     const auto kept_data = predecessor ? keep_other_data(data, *predecessor) : std::nullopt;
     const std::optional<std::filesystem::path> kept = keep_other_bundle(options.source, options.folder);

@@ -66,3 +66,16 @@ def test_nor_on_one_whose_longer_log_was_set_aside_for_an_earlier_successor(mesh
     assert "ENTRIES 2 TO 2 WOULD BE LOST" in cli(*words, code=1).stderr
     (tmp_path / f"unit/data-{old_mesh}-{console.id}").rename(tmp_path / "unit/data-given-up")
     cli(*words)
+
+
+def test_a_unit_of_the_successor_takes_its_later_bundles_without_the_inherited_log(lone_console, cli, tmp_path):
+    lone_console.send(b"heard", wait="delivered")
+    old_mesh = lone_console.status()["mesh"]
+    lone_console.stop()
+    cli("successor", "nodes.csv", "--out", "heirs", "--bundle", lone_console.bundle, "--data", lone_console.data,
+        "--abandon-mesh", old_mesh)
+    shutil.copytree(lone_console.bundle, tmp_path / "unit/bundle")
+    shutil.copytree(lone_console.data, tmp_path / "unit/data")
+    cli("install", "heirs/1", "--to", "unit/bundle")
+    shutil.copytree(tmp_path / "heirs/1", tmp_path / "stick/1")
+    cli("install", "stick/1", "--to", "unit/bundle")
