@@ -91,9 +91,11 @@ void await_command(const NodeTarget& node, const std::string& after, Seconds mos
     };
     note(fmt::format("Obeying the commands that begin with: {}{}{}", topic.name,
                      topic.actions.empty() ? "" : ", ", fmt::join(topic.actions, ", ")));
-    const auto call = [&](const std::string& method, const std::string& target) {
+    const auto call = [&](const std::string& method, const std::string& target, double most_s) {
         return call_node(options.node.address(),
-                         {.method = method, .target = target, .patience = 2 * answer_patience});
+                         {.method = method,
+                          .target = target,
+                          .patience = std::chrono::ceil<std::chrono::milliseconds>(Seconds{most_s})});
     };
     const auto save = [&](std::string_view text) {
         try {

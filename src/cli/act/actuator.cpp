@@ -19,6 +19,8 @@ constexpr double event_late_default_s = 2;
 constexpr double poll_s = 0.2;
 constexpr double close_poll_s = 0.05;
 constexpr double idle_s = 5;
+constexpr double call_min_s = 2;
+constexpr double call_max_s = 30;
 constexpr double clock_speed_max = 20;  // of a node on a simulated medium, over this process's
 constexpr double reporting_s =
     2;  // at a stretch: each report waits for the card, and a command may have come
@@ -32,10 +34,13 @@ constexpr std::size_t outcomes_max = 256;
 
 Actuator::Actuator(Topic topic, std::optional<double> late_max_s, TopicState saved, Surroundings surroundings)
     : around_(std::move(surroundings)),
-      reporter_(around_.node, around_.now_s),
+      node_([this](const std::string& method, const std::string& target) {
+          return around_.node(method, target, call_limit_s());
+      }),
+      reporter_(node_, around_.now_s),
       state_(std::move(saved)),
       late_max_s_(late_max_s),
-      situation_{.once = topic.once, .boot = around_.boot},
+      situation_{.once = topic.once, .now_s = around_.now_s(), .boot = around_.boot},
       interrupted_(state_.begun),
       is_new_(state_.unit == no_node),
       cursor_(state_.cursors.empty() ? "" : state_.cursors.back()) {
@@ -104,14 +109,30 @@ void Actuator::ask_node(const std::function<void()>& requests) {
     situation_.complete_since_s.reset();
 }
 
+// A frozen node must not hold up a safe move. Otherwise a slow one gets all the time that it may need.
+double Actuator::call_limit_s() const {
+    double deadline_s = std::numeric_limits<double>::infinity();
+    if (situation_.safe_due_since_s) {
+        const double held_until_s = *situation_.safe_due_since_s + patience_s * situation_.slowdown;
+        deadline_s = is_move_near_ || situation_.now_s < held_until_s ? held_until_s : deadline_s;
+    }
+    for (const Pending& command : state_.commands) {
+        if (const double left_s = command.until_start_s(); command.is_safe && left_s > 0) {
+            deadline_s = std::min(deadline_s, situation_.now_s + left_s + settle_s);
+        }
+    }
+    return std::clamp(deadline_s - around_.now_s(), call_min_s, call_max_s);
+}
+
 void Actuator::look() {
     ask_node([&] {
         const double began_s = around_.now_s();
-        const NodeView view = view_node(around_.node);
+        const NodeView view = view_node(node_);
         serve(view.id);
         gather_evidence(view);
-        Inbox inbox{around_.node, view, state_.topic};
-        for (OtherTopic& other : other_topics()) {
+        Inbox inbox{node_, view, state_.topic};
+        // What seems a former name may be a topic that has yet to start.
+        for (OtherTopic& other : around_.other_topics()) {
             inbox.others.push_back(std::move(other.state.topic));
         }
         InboxReading reading = read_on(inbox);
@@ -131,6 +152,8 @@ void Actuator::look() {
             note_times(command);
         } else if (command.seen.since_stamp_s) {
             *command.seen.since_stamp_s += passed_s;  // a safe move keeps its time though the node is gone
+        } else {
+            command.seen.since_stamp_min_s += passed_s;
         }
     }
 }
@@ -157,7 +180,7 @@ void Actuator::gather_evidence(const NodeView& view) {
         }
         if (state_.topic.once || (view.evidence_age_s && view.evidence_age_s <= late_s)) {
             command.known_at_start = view.newest;
-        } else if (const ApiReply reply = around_.node("POST", "/v1/renew-evidence"); !reply.ok()) {
+        } else if (const ApiReply reply = node_("POST", "/v1/renew-evidence"); !reply.ok()) {
             fail_with(reply);
         }
     }
@@ -176,29 +199,47 @@ InboxReading Actuator::read_on(const Inbox& inbox) {
 }
 
 void Actuator::read_again(const Inbox& inbox) {
-    for (auto command = state_.commands.begin(); command != state_.commands.end();) {
+    std::vector<Pending> commands = state_.commands;  // a look that fails must leave all their times alone
+    for (auto command = commands.begin(); command != commands.end();) {
         const bool is_safe_position = command->moved_in && command->is_safe;
         const bool is_settled =
             is_safe_position || command->moved_in == around_.boot || command->cursor.empty();
         if (is_settled && !state_.has_gone_back) {
             ++command;
         } else if (auto again = command->cursor.empty() ? std::nullopt : inbox.read_again(command->cursor)) {
-            command->request = std::move(again->request);
-            command->partners = std::move(again->partners);
-            command++->seen = again->seen;
+            renew(*command++, std::move(*again));
         } else if (is_safe_position) {
             command->cursor.clear();
             command++->index = 0;  // it holds until the new history has another
         } else {
-            command = state_.commands.erase(command);
+            command = commands.erase(command);
         }
     }
+    state_.commands = std::move(commands);
+}
+
+void Actuator::renew(Pending& command, Pending again) const {
+    const Sighting& before = command.seen;
+    if (command.is_safe) {  // a time that was known here runs on, though the node forgets it
+        const double passed_s = command.was_early ? around_.now_s() - situation_.now_s : 0;
+        again.seen.since_stamp_min_s = std::max(
+            again.seen.since_stamp_min_s, before.since_stamp_s.value_or(before.since_stamp_min_s) + passed_s);
+    }
+    if (has_read_ || (again.seen.reported == Outcome::done && again.until_start_s() > 0)) {
+        again.seen.reported = before.reported;
+    }
+    command.request = std::move(again.request);
+    command.partners = std::move(again.partners);
+    command.seen = again.seen;
 }
 
 void Actuator::note_situation(const NodeView& view, const InboxReading& reading, double began_s) {
     if (std::exchange(node_run_, reading.run) != reading.run) {
         found_through_.reset();
         situation_.complete_since_s.reset();
+        for (Pending& command : state_.commands) {
+            command.was_early &= command.is_safe;
+        }
     }
     if (view.is_caught_up && !found_through_) {
         found_through_ = view.delivered;
@@ -237,6 +278,9 @@ void Actuator::take_in(std::vector<Pending> commands) {
     for (Pending& command : commands) {
         command.since_s = around_.now_s();
         command.is_timely = command.cursor == state_.timely;
+        if (has_read_ && !is_new_ && !state_.has_gone_back) {
+            command.seen.reported.reset();  // it is news here, so that is another reader's
+        }
         // What it did in a history that is given up may have been later than any of these.
         command.may_be_outdated = state_.has_gone_back;
         const bool lacks_record = state_.was_lost || (is_new_ && command.seen.before_installation);
@@ -248,7 +292,12 @@ void Actuator::take_in(std::vector<Pending> commands) {
     std::ranges::sort(state_.commands, {}, &Pending::index);
     for (Pending& command : state_.commands) {
         command.is_safe = is_safe(command);
-        command.was_found = was_found(command);
+        command.was_found = was_found(command) && !command.was_early;
+        // Another reader's "done" must neither hasten a move, nor stand for a safe event.
+        const bool is_early = command.late_s().value_or(0) < 0;
+        if (command.seen.reported == Outcome::done && (is_early || (state_.topic.once && command.is_safe))) {
+            command.seen.reported.reset();
+        }
         // A move that could not be saved left nothing in the file.
         if (!has_read_ && !command.moved_in && command.seen.applies && command.request.fault.empty() &&
             command.late_s().value_or(0) >= 0) {
@@ -389,7 +438,10 @@ bool Actuator::must_stop(const Pending& running) {
     look();
     const auto later = std::ranges::upper_bound(state_.commands, running.index, {}, &Pending::index);
     const std::vector<Fate> fates = decide({later, state_.commands.end()}, situation_);
-    for (auto command = later; const Fate& fate : fates) {
+    for (auto command = later; Fate fate : fates) {
+        if (state_.topic.once && !command->request.start_s) {
+            fate = decide({command, 1}, situation_).front();  // it ends this one, whatever follows it
+        }
         if (command++->is_safe && (fate.kind == Fate::Kind::move || fate.kind == Fate::Kind::held)) {
             situation_.safe_due_since_s = situation_.safe_due_since_s.value_or(situation_.now_s);
             if (fate.kind == Fate::Kind::move && state_.topic.once && !running.is_safe) {

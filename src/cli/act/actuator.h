@@ -8,7 +8,7 @@ namespace emberline::act {
 
 // All that an Actuator touches.
 struct Surroundings {
-    NodeCall node;
+    std::function<ApiReply(const std::string& method, const std::string& target, double most_s)> node;
     // Gives the reason for a failure, or nothing. It keeps asking whether to stop.
     std::function<std::string(const Pending&, const std::function<bool()>& must_stop)> run;
     std::function<bool(std::string_view text)> save;
@@ -23,6 +23,8 @@ struct Surroundings {
 class Actuator {
 public:
     Actuator(Topic topic, std::optional<double> late_max_s, TopicState saved, Surroundings surroundings);
+    Actuator(const Actuator&) = delete;
+    Actuator& operator=(const Actuator&) = delete;
 
     // Reads to the end of the log, and makes at most one move. Gives the seconds until the next step is due,
     // even if nothing comes after end(). If the node gives no answer, it does what it can, and then throws.
@@ -32,10 +34,12 @@ public:
 private:
     // Keeps its failure for the end of the step, and asks no more until then.
     void ask_node(const std::function<void()>& requests);
+    [[nodiscard]] double call_limit_s() const;
     void look();
     void serve(NodeId unit);
     [[nodiscard]] InboxReading read_on(const Inbox& inbox);
     void read_again(const Inbox& inbox);
+    void renew(Pending& command, Pending again) const;
     void take_in(std::vector<Pending> commands);
     void note_situation(const NodeView& view, const InboxReading& reading, double began_s);
     void note_times(Pending& command) const;
@@ -53,6 +57,7 @@ private:
     [[nodiscard]] std::vector<OtherTopic> other_topics() const;
 
     Surroundings around_;
+    NodeCall node_;
     Reporter reporter_;
     TopicState state_;
     std::optional<double> late_max_s_;  // nothing for the default

@@ -43,8 +43,7 @@ bool has_moved(const Pending& command) {
 }
 
 bool is_due(const Pending& command) {
-    return !command.request.start_s || has_moved(command) ||
-           command.seen.since_stamp_s.value_or(command.seen.since_stamp_min_s) >= *command.request.start_s;
+    return has_moved(command) || command.until_start_s() <= 0;
 }
 
 Ruling rule_on_expiry(Expiry expiry) {
@@ -149,8 +148,11 @@ bool may_move_safely(const Pending& command, const Later& later, const Situation
 }
 
 bool may_move_unsafely(const Pending& command, const Situation& now) {
-    if (has_moved(command) || !command.late_s() || command.late_s() > now.late_max_s) {
+    if (has_moved(command) || !command.late_s()) {
         return is_last_word(command, now);
+    }
+    if (command.late_s() > now.late_max_s && !is_last_word(command, now)) {
+        return false;
     }
     // What the node lacks may call it off. A siren keeps its turn though the mesh is gone.
     return now.is_caught_up && command.known_at_start && now.delivered >= *command.known_at_start &&

@@ -38,8 +38,8 @@ struct Pending {
     bool is_safe = false;
     std::vector<std::string> partners;  // the unit's other topics that it is for
     Sighting seen;
-    bool was_found = false;  // in the log when the unit started, so it is the position to take
-    bool was_early = false;  // seen before its start time
+    bool was_found = false;  // due when the unit started, so it is the position to take
+    bool was_early = false;  // seen before its start time; if it is unsafe, since its node started
     std::optional<LogIndex> known_at_start;  // no later entry was given before its start time
     bool is_doubted = false;
     double since_s = 0;  // when it was first seen, or `is_doubted` last changed
@@ -48,6 +48,12 @@ struct Pending {
     [[nodiscard]] std::optional<double> late_s() const {
         return request.start_s && seen.since_stamp_s ? std::optional{*seen.since_stamp_s - *request.start_s}
                                                      : std::nullopt;
+    }
+    // Until its start time has surely passed. 0 or less once it has.
+    [[nodiscard]] double until_start_s() const {
+        return request.start_s && !moved_in
+                   ? *request.start_s - seen.since_stamp_s.value_or(seen.since_stamp_min_s)
+                   : 0;
     }
 };
 

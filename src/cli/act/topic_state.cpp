@@ -18,6 +18,7 @@ void to_json(Json& json, const Pending& command) {
             {"applies", command.seen.applies},
             {"is_timely", command.is_timely},
             {"has_expired", command.seen.expiry == Expiry::expired},
+            {"is_due", command.is_safe && command.until_start_s() <= 0},
             {"may_be_outdated", command.may_be_outdated},
             {"may_have_happened", command.may_have_happened},
             {"moved_in", command.moved_in ? Json(*command.moved_in) : Json{}}};
@@ -36,6 +37,7 @@ void from_json(const Json& json, Pending& command) {
                         .expiry = json.at("has_expired") ? Expiry::expired : Expiry::unknown}};
     if (!json.at("start_s").is_null()) {
         command.request.start_s = json.at("start_s").get<double>();
+        command.seen.since_stamp_min_s = json.value("is_due", false) ? *command.request.start_s : 0;
     }
     if (!json.at("moved_in").is_null()) {
         command.moved_in = json.at("moved_in").get<std::string>();

@@ -279,7 +279,7 @@ TEST(Gate, AnOpenAtASetTimeAsksForEvidenceAndWaitsForIt) {
         step(599, 560);
         EXPECT_EQ(gate.evidence_requests, 0U);
         step(600, 560);
-        EXPECT_GT(gate.evidence_requests, 0U);
+        EXPECT_EQ(gate.evidence_requests, 2U);  // one at each look after the first
         EXPECT_EQ(gate.moves, Words{});
         step(601, evidence_s);
         step(603, evidence_s);

@@ -42,6 +42,16 @@ TEST_F(TwoTopics, AFormerNameIsNoOtherTopic) {
     EXPECT_EQ(std::pair(reports, state), std::pair(Words{"1 done"}, std::string{"close"}));
 }
 
+TEST_F(TwoTopics, ButItMayBeOneThatHasYetToStartSoItKeepsItsCommands) {
+    door.is_running = false;
+    for (const char* const program : {"own", ""}) {
+        door.state.program = program;
+        add("door open");
+        step();
+    }
+    EXPECT_EQ(reports, Words{});
+}
+
 TEST_F(TwoTopics, OneMovesThoughTheOtherHasFailed) {
     add("open", {{"reported", "failed"}});
     step();

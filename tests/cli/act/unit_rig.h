@@ -102,6 +102,7 @@ public:
     bool can_save = true;
     bool cuts_answers = false;
     bool is_silent = false;
+    double answer_s = 0;  // a call that allows less times out
     std::string program_failure;
     std::function<void(const std::string&)> before = [](const std::string&) {
     };  // each request, "save" and "run"
@@ -136,9 +137,10 @@ private:
         return cursor.empty() || cursor == "start" ? std::optional<std::size_t>{0} : std::nullopt;
     }
 
-    ApiReply call(const std::string& method, const std::string& target) {
+    ApiReply call(const std::string& method, const std::string& target, double most_s) {
         before(target);
-        if (is_silent) {
+        if (is_silent || answer_s > most_s) {
+            now_s += std::min(answer_s, most_s);
             return {.failure = "timed out"};
         }
         if (target == "/v1/status") {
@@ -179,6 +181,7 @@ private:
         }
         if (const std::string from = option(target, "from"); !from.empty()) {
             const std::optional<std::size_t> index = index_of(from);
+            ++entries_read;
             return index ? ApiReply{.status = 200, .body = shown(log[*index - 1]).dump()} : other_history();
         }
         const std::optional<std::size_t> after = index_of(option(target, "after"));

@@ -1,0 +1,139 @@
+// What may befall a unit while a command waits there, for its start time or for a move to end.
+#include "cli/act/unit_rig.h"
+#include "cli/frame/command.h"
+
+namespace emberline::act {
+namespace {
+
+using testing::IsEmpty;
+
+const Json time_unknown{{"age_s", nullptr}, {"age_min_s", 0}, {"age_max_s", nullptr}};
+
+TEST(Gate, ARestartBeforeAnOpensStartDoesNotLetItComeLate) {
+    for (const auto restart : {&UnitRig::restart, &UnitRig::restart_node, &UnitRig::reboot}) {
+        UnitRig gate;
+        gate.add("open 4=600");
+        gate.step();
+        (gate.*restart)();
+        gate.step();
+        gate.status["mesh_time"] = 700;
+        gate.step_at({700, 710});
+        EXPECT_THAT(gate.moves, IsEmpty());
+        EXPECT_EQ(gate.reports, Words{"1 too late"});
+    }
+}
+
+TEST(Gate, ARestartAfterItsStartRestoresItOnceTheOrderHasPassedThat) {
+    for (const auto restart : {&UnitRig::restart, &UnitRig::restart_node, &UnitRig::reboot}) {
+        UnitRig gate;
+        gate.add("open 4=600");
+        gate.step();
+        gate.status.update({{"mesh_time", 700}, {"evidence_age_s", 101}});
+        (gate.*restart)();
+        gate.step_at({700, 710});
+        EXPECT_THAT(gate.moves, IsEmpty());
+        gate.status["evidence_age_s"] = 100;
+        gate.step();
+        EXPECT_EQ(gate.moves, Words{"open"});
+    }
+}
+
+TEST(Gate, AnotherReadersReportBringsNoMoveForward) {
+    for (const std::string action : {"open", "close"}) {
+        UnitRig gate;
+        gate.add(action + " 4=600");
+        gate.step();
+        gate.log[0]["reported"] = "done";
+        gate.step_at({1, 30});
+        gate.restart();
+        gate.step_at({31, 60});
+        EXPECT_THAT(gate.moves, IsEmpty());
+        gate.status["mesh_time"] = 600;
+        gate.step_at({590});
+        EXPECT_EQ(gate.moves, Words{action});
+    }
+}
+
+TEST(Event, HappensWhateverAnotherReaderReports) {
+    for (const char* const report : {"done", "failed"}) {
+        UnitRig siren{siren_topic()};
+        siren.add("sound 4=20", {{"reported", report}});
+        siren.step();
+        siren.status["mesh_time"] = 20;
+        siren.step();
+        siren.add("stop", {{"reported", report}});
+        siren.restart();
+        siren.step();
+        EXPECT_EQ(siren.moves, (Words{"sound", "stop"})) << report;
+    }
+}
+
+TEST(Gate, ACloseThatWasDueStaysSoThoughAPowerCutHidesTheTime) {
+    UnitRig gate;
+    gate.add("close 4=600");
+    gate.status["mesh_time"] = 600;
+    gate.keeps_moving = []() -> bool { throw std::logic_error("killed"); };
+    EXPECT_THROW(gate.step(), std::logic_error);
+    gate.keeps_moving = [] { return false; };
+    gate.log[0].update(time_unknown);
+    gate.reboot();
+    gate.step_at({0, 20});
+    EXPECT_EQ(gate.reports, Words{"1 done"});
+}
+
+TEST(Gate, ACloseKeepsItsTimeThoughItsNodeLosesThat) {
+    UnitRig gate;
+    gate.add("close 4=600");
+    gate.step();
+    gate.log[0].update(time_unknown);
+    gate.restart_node();
+    gate.step_at({300, 589});
+    EXPECT_THAT(gate.moves, IsEmpty());
+    gate.step_at({590});
+    EXPECT_EQ(gate.moves, Words{"close"});
+}
+
+TEST(Gate, NorIsItEarlyIfItsNodeFallsSilentInTheMiddleOfALook) {
+    UnitRig gate;
+    gate.add("close 4=600");
+    gate.add("close 4=900");
+    gate.step();
+    gate.status["mesh_time"] = 410;
+    gate.before = [&](const std::string& target) { gate.is_silent |= target.ends_with("from=a-2"); };
+    EXPECT_THROW(gate.step_at({400}), CommandFailure);
+    EXPECT_THAT(gate.moves, IsEmpty());
+}
+
+TEST(Gate, AFrozenNodeHoldsUpACloseForNoLongerThanAPausedMesh) {
+    for (const auto& [text, closes_s] : {std::pair{"close", 20}, {"close 4=12", 7}, {"close 4=42", 37}}) {
+        UnitRig gate;
+        gate.add(text, {{"catch_up", true}});
+        gate.step();
+        gate.answer_s = 1000;
+        while (gate.moves.empty() && gate.now_s < 100) {
+            ASSERT_THROW(gate.step(), CommandFailure);
+        }
+        EXPECT_EQ(gate.now_s, closes_s) << text;
+        gate.answer_s = 25;
+        gate.step();
+        EXPECT_EQ(gate.reports, Words{"1 done"});
+    }
+}
+
+TEST(Event, IsEndedByASafeActionThatIsSuperseded) {
+    UnitRig siren{siren_topic()};
+    siren.add("sound");
+    siren.keeps_moving = [&] {
+        if (siren.log.size() > 1) {
+            return false;
+        }
+        siren.add("stop");
+        siren.add("sound");
+        return true;
+    };
+    siren.step_at({0, 1});
+    EXPECT_THAT(siren.reports, testing::UnorderedElementsAre("1 stopped", "2 superseded", "3 done"));
+}
+
+}  // namespace
+}  // namespace emberline::act
