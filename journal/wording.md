@@ -27,4 +27,4 @@ The new form also tells which rules judge an entry, so those of 3.0.0 keep their
 
 ## A retired unit's name
 
-Overriding at every missed retirement was rejected: "close gate-3,gate-4" would leave gate-4 open. So the name must also have passed on. A relay lacks the others' founding names, so any name that the console had missed counts, unless a record has given the retired unit's. Giving relays the whole founding roster would be exact, but needs new bundles for every running mesh.
+Overriding at every missed retirement was rejected: "close gate-3,gate-4" would leave gate-4 open. So the name must also have passed on. A relay lacks the others' founding names, so any name that the console had missed counts, unless a record has given the retired unit's. That overrode a "close" because a siren had changed zone, so a retirement now states the name. It costs the name's bytes and about four more in that record. Giving relays the whole founding roster would be exact, but needs new bundles for every running mesh.

@@ -183,7 +183,7 @@ void order_retirements(std::vector<NodeId> ids, const MeshRecords& records, Regi
         }
     }
     std::erase_if(ids, [&](NodeId id) { return coming.holder(id).is_retired; });
-    order_retirement(ids, fresh_number(), known.authority, known.roles, known.history);
+    order_retirement(ids, fresh_number(), known.authority, known.roles, known.history, coming.directory());
 }
 
 }  // namespace emberline

@@ -61,7 +61,9 @@ RosterChanged changes_after(std::size_t orders, const MeshRecords& records) {
         }
         last = index;
         for (const Amendment& amendment : record->amended) {
-            renamed.insert(amendment.label.id);
+            if (!record->retired.contains(amendment.label.id)) {
+                renamed.insert(amendment.label.id);
+            }
         }
         for (const auto& [id, generation] : record->retired) {
             retired.insert(id);

@@ -59,6 +59,15 @@ TEST(Bystanders, ACommandForGatesAndSirensAwaitsBoth) {
     EXPECT_FALSE(confirms("sound, then close", {{"gate", delivered}, {"siren", done}}));
 }
 
+TEST(Bystanders, ACommandForBothKindsIsConfirmedInAZoneThatHasOne) {
+    for (const char* const text : {"stop", "sound, then close"}) {
+        EXPECT_TRUE(confirms(text, {{"gate", done}, {"relay", delivered}})) << text;
+        EXPECT_FALSE(confirms(text, {{"gate", done}, {"gate", delivered}, {"relay", delivered}})) << text;
+        EXPECT_FALSE(confirms(text, {{"relay", done}, {"relay", delivered}})) << text;
+    }
+    EXPECT_FALSE(confirms("sound", {{"gate", done}, {"relay", delivered}}));
+}
+
 TEST(Bystanders, AUnitThatIsNamedOwesAReport) {
     EXPECT_FALSE(confirms("close", {{"gate", done}, {"relay", delivered}}, {}));
     EXPECT_FALSE(

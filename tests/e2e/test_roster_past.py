@@ -7,7 +7,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from live_mesh import LiveMesh, eventually
+from live_mesh import LiveMesh, eventually, private_address
 from test_open_bugs import open_bug, setting_the_scene
 from test_roster_changes import MACED, PENDING, Cli, Field, reached
 
@@ -33,6 +33,22 @@ def test_a_retry_to_a_list_is_its_first_try_after_a_unit_has_joined(field: Field
     assert (retry["repeat"], retry["index"], retry["receipts"]) == (True, first["index"], first["receipts"])
     [entry] = field.truck.call("GET", "/v1/log", target="zone:north").lines
     assert entry["wording"] == {"zones": ["north", "south"], "members": [4, 5], "numbered": [7]}
+
+
+def test_a_close_to_a_retired_gate_and_another_outlasts_a_change_of_zone(field: Field) -> None:
+    field.truck.stop()
+    host, port = private_address()  # no medium is there
+    field.truck.radio = ["--medium", f"{host}:{port}", "--medium-key", field.mesh.folder / "medium.key"]
+    field.truck.start()
+    queued = field.truck.send("close", targets="east-gate,west-gate", urgent="true", wait="queued")
+    field.truck.kill()
+    assert field.change("--retire", 4)["renamed"] == []
+    field.rows[6] = "siren,siren,west"
+    field.change("--rename")
+    field.truck.radio = None
+    field.truck.start()
+    [entry] = field.other.log(1, eventually(lambda: field.truck.command(queued)["index"]))
+    assert (entry["text"], entry["roster_number"], entry["verdict"]) == ("close", 0, "applies")
 
 
 def test_exports_and_events_keep_the_names_and_places_of_their_time(field: Field) -> None:

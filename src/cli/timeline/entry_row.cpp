@@ -48,8 +48,10 @@ bool describe_order(const Entry& entry, const Directory& units, TimelineRow& row
             changes.push_back(fmt::format("console {} has a new key", fmt::underlying(id)));
         }
         for (const Amendment& amendment : record->amended) {
-            ids.insert(amendment.label.id);
-            changes.push_back(label_words(amendment.label));
+            if (!record->retired.contains(amendment.label.id)) {
+                ids.insert(amendment.label.id);
+                changes.push_back(label_words(amendment.label));
+            }
         }
     } else {
         return false;

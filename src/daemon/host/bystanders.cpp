@@ -85,11 +85,12 @@ void mark_bystanders(const Submission& submission, const RosterLog& roster, Comm
     const auto family = [&](const Receipt& receipt) {
         return family_of_kind(roster.label_at(receipt.target, progress.index.value_or(end_of_log)).kind);
     };
-    if (std::ranges::count(progress.receipts, meant, family) == 0) {
-        return;
-    }
     // A gate may stop too.
     const bool is_for_both = action == "stop" || also_speaks_to_others(submission.payload, meant);
+    const auto has = [&](Family one) { return std::ranges::count(progress.receipts, one, family) > 0; };
+    if (!has(meant) && (!is_for_both || !has(counterpart_of(meant)))) {
+        return;
+    }
     for (Receipt& receipt : progress.receipts) {
         if (submission.named_units && std::ranges::count(*submission.named_units, receipt.target) > 0) {
             continue;

@@ -58,8 +58,8 @@ export function standsBy({ kind }, text, kindsInZone) {
   const others = meant === BARRIER ? ALARM : BARRIER;
   const isForBoth = action === "stop" || text.toLowerCase().split(/[\s:.,;!"=&+/()]+/)
     .some((word) => takes(others, word) && (word !== "stop" || /siren|horn|alarm/i.test(text)));
-  return Boolean(meant && kindsInZone?.has(meant)) && !hasOtherTopic(text)
-    && (PASSIVE_KINDS.includes(kind) || (KINDS.get(kind) === others && !isForBoth));
+  return Boolean(meant && (kindsInZone?.has(meant) || (isForBoth && kindsInZone?.has(others))))
+    && !hasOtherTopic(text) && (PASSIVE_KINDS.includes(kind) || (KINDS.get(kind) === others && !isForBoth));
 }
 
 // Such as "9 gates".

@@ -217,15 +217,24 @@ void order_amendments(const RosterLog& roster, const LabelChange& change, const 
 }
 
 void order_retirement(std::span<const NodeId> ids, AdminSalt salt, const Authority& authority,
-                      const std::map<NodeId, Role>& roles, AdminHistory& history) {
-    constexpr std::size_t retired_max = 100;  // so many fit a command, whatever their generations
+                      const std::map<NodeId, Role>& roles, AdminHistory& history, const Directory& names) {
+    constexpr std::size_t retired_max = 100;
     note_first_consoles(authority, roles, history);
     while (!ids.empty()) {
         UnitRecord order = next_record(history, salt);
         for (; !ids.empty() && order.retired.size() < retired_max; ids = ids.subspan(1)) {
-            const auto latest = authority.incarnations.find(ids.front());
-            order.retired[ids.front()] =
-                latest == authority.incarnations.end() ? 0 : latest->second.generation;
+            const NodeId id = ids.front();
+            const auto latest = authority.incarnations.find(id);
+            UnitRecord longer = order;
+            longer.retired[id] = latest == authority.incarnations.end() ? 0 : latest->second.generation;
+            if (const std::string name = names.label_of(id).name;
+                !name.empty() && name.size() <= unit_name_bytes_max) {
+                longer.amended.push_back({{id, name}});
+            }
+            if (!fits_a_command(longer)) {
+                break;
+            }
+            order = std::move(longer);
         }
         history.orders.push_back(sign_admin_record(authority.signing_key(), order));
         note_retirements(order, history);

@@ -54,8 +54,10 @@ void note_enrolment(const Bytes& signed_enrolment, Authority& authority, std::ma
 void order_amendments(const RosterLog& roster, const LabelChange& change, const Authority& authority,
                       const std::map<NodeId, Role>& roles, AdminHistory& history);
 // Signs the orders that take these ids off the roster, with all their spares. The mesh's key stays.
+// They state each one's name in `names`, so that relays can tell whether another unit gets it later.
 void order_retirement(std::span<const NodeId> ids, AdminSalt salt, const Authority& authority,
-                      const std::map<NodeId, Role>& roles, AdminHistory& history);
+                      const std::map<NodeId, Role>& roles, AdminHistory& history,
+                      const Directory& names = {});
 // The orders and pages that are not confirmed, in the order in which to send them.
 [[nodiscard]] std::vector<Bytes> open_orders(const AdminHistory& history);
 // 0 if no order has made one.

@@ -75,7 +75,15 @@ bool RosterLog::apply(LogIndex index, const UnitRecord& record) {
                             .own_since = old.own_since});
         }
     }
-    unfinished_.insert(unfinished_.end(), record.amended.begin(), record.amended.end());
+    for (const Amendment& amendment : record.amended) {
+        const UnitLabel& label = amendment.label;
+        if (record.retired.contains(label.id)) {  // it only states the name
+            namings_.push_back(
+                {.id = label.id, .name = plain_name(label.name), .index = index, .is_retirement = true});
+        } else {
+            unfinished_.push_back(amendment);
+        }
+    }
     if (!record.continues) {
         end_change(index, record);
     }
@@ -329,6 +337,9 @@ bool RosterLog::may_have_heir(NodeId id, AdminNumber known, LogIndex index) cons
     }
     const LogIndex seen = index_of(known);
     return std::ranges::any_of(namings_, [&](const Naming& naming) {
+        if (naming.is_retirement) {
+            return false;
+        }
         return naming.id != id && naming.index > seen && naming.index < index && !naming.name.empty() &&
                naming.name == name.value_or(naming.name) &&
                (name || !naming.is_enrolment || retired.since > seen);

@@ -113,6 +113,7 @@ private:
         std::string name;  // plain
         LogIndex index = 0;
         bool is_enrolment = false;
+        bool is_retirement = false;
     };
     struct UnitHistory {
         std::vector<Holder> holders;  // by rising index

@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "core/base/random.h"
+#include "core/service/admin/admin_issuer.h"
 #include "core/service/admin/amendments.h"
 #include "core/service/console/command_record.h"
 #include "core/service/proof/crypto.h"
@@ -245,8 +246,42 @@ TEST(RosterMeaning, ANewUnitTakesARetiredOnesName) {
     roster.apply(4, Enrolment{.id = gates[4], .incarnation = {1}, .label = UnitLabel{gates[4], "b"}});
     EXPECT_TRUE(roster.may_have_heir(gates[0], 1, 5));
     EXPECT_TRUE(roster.may_have_heir(gates[1], 2, 5));
-    // Its console knew of the retirement, and no record has told the relays that name.
+    // Its console knew of the retirement, which states no name, like those of release 3.0.0.
     expect_open_bug([&] { EXPECT_TRUE(roster.may_have_heir(gates[0], 2, 5)); });
+}
+
+TEST(RosterMeaning, ARetirementTellsRelaysWhichNameMayPassOn) {
+    Directory names;
+    std::vector<NodeId> ids;
+    for (std::uint16_t id = 10; id < 70; ++id) {
+        names.add(
+            {ids.emplace_back(NodeId{id}), std::to_string(id) + std::string(unit_name_bytes_max - 2, 'g')});
+    }
+    AdminHistory history;
+    order_retirement(ids, 1, Authority{}, {}, history, names);
+    ASSERT_GT(history.orders.size(), 1U);
+    RosterLog relay{FoundingRoster{.only_of = gates[0]}};
+    RosterLog console{FoundingRoster{names}};
+    for (RosterLog* const roster : {&relay, &console}) {
+        const Directory before = roster->directory();
+        LogIndex index = 0;
+        for (const Bytes& order : history.orders) {
+            ASSERT_TRUE(roster->apply(++index, read_order_as<UnitRecord>(order).value()));
+        }
+        EXPECT_EQ(roster->directory(), before);
+        EXPECT_EQ(roster->retired().size(), ids.size());
+        const AdminNumber retirements = roster->number();
+        roster->apply(++index, UnitRecord{.number = retirements + 1,
+                                          .amended = {{{gates[1], names.label_of(ids[1]).name}}}});
+        roster->apply(++index, Enrolment{.id = gates[2],
+                                         .incarnation = {1},
+                                         .label = UnitLabel{gates[2], names.label_of(ids[50]).name}});
+        for (const NodeId id : ids) {
+            for (const AdminNumber known : {AdminNumber{0}, retirements}) {
+                EXPECT_EQ(roster->may_have_heir(id, known, index + 1), id == ids[1] || id == ids[50]);
+            }
+        }
+    }
 }
 
 TEST(RosterMeaning, TriesOfTheLastReleaseKeepTheirVerdicts) {
