@@ -275,6 +275,14 @@ void set_targets(Entry& entry, const Submission& submission, std::vector<NodeId>
             wording.members.push_back(target);
         }
     }
+    if (wording.zones.empty() || command_body_fault(entry)) {
+        return;
+    }
+    // The targets matter more than the names of their zones, so only those names travel that have room.
+    for (std::size_t bytes = body_bytes_at_most(entry); bytes > unmarked_bytes_max && !wording.zones.empty();
+         wording.zones.pop_back()) {
+        bytes -= wording.zones.back().size();
+    }
 }
 
 // What disk format 5 keeps, so that a later boot can tell what an urgent command overtakes.

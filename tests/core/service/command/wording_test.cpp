@@ -5,6 +5,8 @@
 #include "core/service/command/address.h"
 #include "core/service/command/command_body.h"
 #include "core/service/console/command_record.h"
+#include "core/service/proof/proof.h"
+#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -29,6 +31,42 @@ TEST(Wording, ComesBackFromTheAirAndFromTheBook) {
     Submission passed{.payload = entry.payload, .targets = entry.targets};
     ASSERT_TRUE(decode_extras(encode_extras(to_list()), passed));
     EXPECT_EQ(entry_of(passed), entry);
+}
+
+Submission to_zones(std::size_t zones, std::size_t units, std::size_t bytes) {
+    Submission submission{.payload = Bytes(bytes, 1), .by_name = true, .named_units = std::vector<NodeId>{}};
+    for (std::size_t unit = 1; unit <= units; ++unit) {
+        submission.targets.push_back(static_cast<NodeId>(unit));
+    }
+    for (std::size_t zone = 0; zone < zones; ++zone) {
+        submission.listed_zones.push_back("evacuation-sector-" + std::to_string(100 + zone));
+    }
+    return submission;
+}
+
+TEST(Wording, OfAnyNumberOfZonesLeavesRoomForTheCommand) {
+    for (std::size_t zones = 2; zones <= listed_zones_max; ++zones) {
+        for (const Submission& submission : {to_zones(zones, zones, 5), to_zones(zones, targets_max, 400)}) {
+            ASSERT_EQ(submission_fault(submission), std::nullopt) << zones;
+            Entry entry = entry_of(submission);
+            ASSERT_EQ(weakest_proof(entry), ProofKind::signature);
+            set_blank_proof(entry, ProofKind::signature);
+            ASSERT_LE(seal(entry).body.size(), unmarked_bytes_max) << zones;
+            ASSERT_EQ(opened(seal(entry)).wording.value().members, submission.targets);
+        }
+    }
+}
+
+TEST(Wording, AListThatCannotBeSealedIsRefused) {
+    Submission submission = to_list();
+    submission.if_quiet_since = ~LogIndex{0};
+    EXPECT_TRUE(submission_fault(submission));
+    EXPECT_TRUE(submission_fault(to_zones(listed_zones_max, targets_max, command_bytes_max)));
+}
+
+TEST(Wording, NamesEveryZoneForTheLogsFilter) {
+    EXPECT_EQ(listed_zones(entry_of(to_zones(30, 60, 200))).size(), 30U);
+    expect_open_bug([] { EXPECT_EQ(listed_zones(entry_of(to_zones(80, 160, 200))).size(), 80U); });
 }
 
 TEST(Wording, OfNamesAloneTakesNoByte) {
