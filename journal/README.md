@@ -24,6 +24,8 @@ Older topics say *parcel* for message, *piece* for fragment, *mark* for watermar
 | [Shutting a unit out](revocation.md) | Signed orders in the log, and a wrapped key for each unit. The key changes in 17 to 25 s. |
 | [A unit with another history](strays.md) | The side whose order works wins. Before, one stray halted every node in its range. |
 | [Where the fault model ends](fault-model.md) | Cases that a unit cannot tell from harmless ones are stated limits, with tests of what follows. |
+| [Showing that a frame is of this history](badges.md) | The view's name masks part of each tag, and entries come only from the same view. No frame grew. |
+| [One account of the seats](account-of-the-seats.md) | Status, sign-off, volunteers and retirement go by the same positive evidence. |
 
 ## Disks
 
@@ -45,6 +47,9 @@ Older topics say *parcel* for message, *piece* for fragment, *mark* for watermar
 | [Compressing commands](compression.md) | Bare zstd blocks, with a dictionary that is bound to the mesh's id. A zone's commands at a peak take a third of the time. |
 | [Packing short commands](packing.md) | Commands wait for company only in a busy or waking mesh. At 100 a second, p99 fell from 130 s to 2.5. |
 | [Proofs in a frame that is already full](proofs.md) | A signature where it is free, and else a MAC of five bytes for each target. Eight were too slow. |
+| [Countermands](countermands.md) | They are derived from the saved book, and logged alone where no urgent entry carries them. |
+| [Keeping how a command ended](endings.md) | Eight bytes outlast the book, so that an expired or cancelled command is never sent later. |
+| [Late signatures](late-signatures.md) | At a swap, a console signs for the commands whose MACs the new unit cannot check. |
 
 ## The roster and receipts
 
@@ -62,6 +67,7 @@ Older topics say *parcel* for message, *piece* for fragment, *mark* for watermar
 | [Two units with one id](twins.md) | Running twins prove it by answering each other. Nonces were added later. |
 | [The table of units](census.md) | A census along a tree, only while somebody looks. An open table breaks the idle bound. |
 | [The census keeps what it has acknowledged](census-custody.md) | Slow down, and never drop. A ring of 1,532 is heard whole, where 777 were. |
+| [An entry says how its targets were named](wording.md) | A retry is known by its client's words, whatever the roster has become. |
 
 ## Time and health
 
@@ -150,6 +156,7 @@ Older topics say *parcel* for message, *piece* for fragment, *mark* for watermar
 | [One record of the incident](incident-record.md) | Consoles meet in files, after the event. A command is passed on as a retry, unless that could revive or reorder one. |
 | [Times of day and receipts in an export](logbook.md) | Each console dates stamps by its own clock, at no airtime. |
 | [A newcomer's trial, and the operators' manual](newcomer-trial.md) | Every task worked from the manual, but the page took a minute to see units come and go. |
+| [`act` decides in one place](act-decides-once.md) | One pure function of the commands, the outcomes and the time. |
 
 ## Real links
 
@@ -159,6 +166,7 @@ Older topics say *parcel* for message, *piece* for fragment, *mark* for watermar
 | [Radio profiles](radio-profiles.md) | The makers' documents showed both of the manual's set-ups to be wrong. No hardware was tried. |
 | [IP links](ip-links.md) | Bridges date the far side, and each island collects at its gateway. A linked line of 50 km misses its 5 s. |
 | [UDP on real networks](real-networks.md) | Four faults of a modelled switch are cured. Frames are copied only while multicast is held back. |
+| [One set of rules for the radio and IP links](carriers.md) | Keys, checkpoints and errands follow the same rules. Each carrier still has its own table of peers. |
 
 ## Testing and measuring
 

@@ -1,0 +1,7 @@
+# A state's age leaves out a power cut
+
+**Found by** the tester of the clients. After 60 s off, the table said "closed", 27 s ago, of a gate that was reported open 75 s ago.
+
+**Cause,** as read. A recovered receipt carries its state, and `Census::age_of` subtracts mesh times, which stood still.
+
+**Open.** No fix has been tried.

@@ -1,0 +1,7 @@
+# A retired id that is replaced is not awaited
+
+**Found by** the tester of the operator's tools. `--replace` with `--rename` ended with 0, and its zone was confirmed without it.
+
+**Cause,** as read. `listed_ids` counts retired ids, which are in no zone until they enrol.
+
+**Open.** No fix has been tried. `test_a_retired_id_that_is_replaced_at_a_console_is_awaited_in_its_zone` is expected to fail.
