@@ -7,6 +7,7 @@ import time
 
 import pytest
 from live_mesh import eventually
+from open_bug import open_bug, promise
 from test_tls import ask, connect
 
 
@@ -20,13 +21,13 @@ def begin_another_request(link):
     link.sock.sendall(b"GET /v1/status HTTP/1.1\r\n")
 
 
-def give_in_a_stall(console, expiry_s, follow):
+def give_in_a_stall(console, expiry_s, follow, options=""):
     console.send(b"hello", wait="delivered")
     with connect(console) as link:
         ask(link, console, "GET", "/v1/status").read()
         console.process.send_signal(signal.SIGSTOP)
         time.sleep(0.3)
-        target = f"/v1/commands?wait=queued&expiry_s={expiry_s}"
+        target = f"/v1/commands?wait=queued&expiry_s={expiry_s}{options}"
         link.request("POST", target, b"open", {"Authorization": f"Bearer {console.token}"})
         time.sleep(2.2)
         follow(link)
@@ -49,3 +50,32 @@ def test_one_that_cannot_have_expired_is_live_and_claims_no_greatest_age(lone_co
     lone_console.send(b"last", wait="delivered")
     entry = lone_console.call("GET", "/v1/log", stale="true", **{"from": 2}).lines[0]
     assert (entry["text"], entry["expiry"], entry["age_max_s"]) == ("open", "live", None)
+
+
+def test_an_urgent_one_that_only_may_have_expired_is_sent_and_is_not_live(lone_console):
+    assert give_in_a_stall(lone_console, 2.4, say_goodbye, "&urgent=true")["state"] == "accepted"
+    lone_console.send(b"last", wait="delivered")
+    entry = lone_console.call("GET", "/v1/log", stale="true", **{"from": 2}).lines[0]
+    assert (entry["text"], entry["expired"], entry["age_max_s"]) == ("open", True, None)
+
+
+@open_bug
+def test_a_goodbye_puts_no_command_behind_a_later_urgent_one(lone_console):
+    lone_console.send(b"hello", wait="delivered")
+    headers = {"Authorization": f"Bearer {lone_console.token}"}
+    target = "/v1/commands?targets=1&wait=queued&expiry_s=never"
+    with connect(lone_console) as first, connect(lone_console) as second:
+        for link in (first, second):
+            ask(link, lone_console, "GET", "/v1/status").read()
+        lone_console.process.send_signal(signal.SIGSTOP)
+        time.sleep(0.3)
+        first.request("POST", target, b"open", headers)
+        time.sleep(1)
+        second.request("POST", target + "&urgent=true", b"close", headers)
+        time.sleep(2)
+        say_goodbye(first)
+        time.sleep(0.5)
+        lone_console.process.send_signal(signal.SIGCONT)
+        assert second.getresponse().status == 200
+    lone_console.send(b"last", wait="delivered")
+    promise(lone_console.call("GET", "/v1/log", stale="true").lines[-2]["text"] == "close")

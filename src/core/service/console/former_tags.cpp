@@ -184,7 +184,10 @@ bool may_speak_of(const Entry& entry, const Submission& retry) {
 std::optional<CommandEnding> former_ending(const Endings& endings, const Submission& retry) {
     const std::uint64_t hash = key_hash_of(retry);
     std::optional<CommandEnding> ending = endings.find(name_with_digest(hash, digest_of(retry)));
-    if (!ending && goes_by_names(retry)) {
+    if (ending || retry.first_try) {
+        return ending;
+    }
+    if (goes_by_names(retry)) {
         ending = endings.find(hash);
     }
     return ending || !can_be_overtaken(retry) ? ending : endings.find(key_stem_of(retry));

@@ -61,8 +61,11 @@ void Packer::date(Entry& entry, const BookedCommand& command, Instant leaves, St
     } else if (const Duration wait = leaves - *command.submitted;
                !submission.targets.empty() || submission.waited + submission.doubtful_wait > Duration{} ||
                wait / stamp_tick + lead > untold_wait_max) {
-        set_wait(entry, pace_.real(wait) + submission.waited + submission.doubtful_wait,
-                 submission.doubtful_wait == Duration{});
+        // Readers take the wait to lie within its last second, so that much doubt is free.
+        const Duration least = pace_.real(wait) + submission.waited;
+        const Duration most = least + submission.doubtful_wait;
+        set_wait(entry, most,
+                 std::chrono::ceil<std::chrono::seconds>(most) - least <= std::chrono::seconds{1});
     }
     // A slowed radio makes even the usual lead many seconds long.
     if (lead > ordering::usual_lead_max || (pace_.is_slowed() && !submission.targets.empty())) {

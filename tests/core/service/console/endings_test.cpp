@@ -132,35 +132,54 @@ protected:
         log_has(close, former_tags_of(urgent("close", {gate}), 1).front());
     }
 
+    void upgrade_a_disk_with_an_expired_open() {
+        BitWriter key;
+        key.blob(bytes_of("a"));
+        key.number(0);
+        BitWriter content;
+        content.blob(bytes_of("open"));
+        content.flag(false);
+        content.number(0);
+        content.bits(7, node_bits);
+        const auto digest = static_cast<std::uint16_t>(hash_of_untagged(content.bytes()));
+        BitWriter page;
+        for (const std::uint64_t number : {0, 0, 1}) {
+            page.number(number);
+        }
+        page.bits(hash_of_untagged(key.bytes()), hash_bits);
+        page.bits(std::uint64_t{digest} << 4U | 8U | static_cast<unsigned>(expired), hash_bits);
+        rig.disk.records["console/keys/0"] = std::move(page).take();
+        rig.boot();
+        rig.sync();
+        rig.boot();
+        rig.admit();
+    }
+
     ConsoleRig rig;
     RetryTag tag_of_open = former_tags_of(open_gate("a"), 0).front();
 };
 
 TEST_F(EndingsOfFormat3, TheDisksEndingsOutlastTheUpgrade) {
-    BitWriter key;
-    key.blob(bytes_of("a"));
-    key.number(0);
-    BitWriter content;
-    content.blob(bytes_of("open"));
-    content.flag(false);
-    content.number(0);
-    content.bits(7, node_bits);
-    const auto digest = static_cast<std::uint16_t>(hash_of_untagged(content.bytes()));
-    BitWriter page;
-    for (const std::uint64_t number : {0, 0, 1}) {
-        page.number(number);
-    }
-    page.bits(hash_of_untagged(key.bytes()), hash_bits);
-    page.bits(std::uint64_t{digest} << 4U | 8U | static_cast<unsigned>(expired), hash_bits);
-    rig.disk.records["console/keys/0"] = std::move(page).take();
-    rig.boot();
-    rig.sync();
-    rig.boot();
-    rig.admit();
+    upgrade_a_disk_with_an_expired_open();
     EXPECT_EQ(fate_of(rig, open_gate("a")), expired);
     EXPECT_EQ(fate_of(rig, by_name(open_gate("a"), other_gate)), in_doubt);
     EXPECT_EQ(fate_of(rig, open_gate("a", NodeId{9})), accepted);
     EXPECT_EQ(fate_of(rig, open_gate("b")), accepted);
+}
+
+TEST_F(EndingsOfFormat3, OtherWordsUnderAnEndedKeyAreANewCommand) {
+    upgrade_a_disk_with_an_expired_open();
+    Submission close = by_name(open_gate("a"), other_gate);
+    close.payload = bytes_of("close");
+    close.first_try = true;
+    EXPECT_EQ(fate_of(rig, close), accepted);
+}
+
+TEST_F(EndingsOfFormat3, OpenBugSoTheyAreWithoutFirstTry) {
+    upgrade_a_disk_with_an_expired_open();
+    Submission close = by_name(open_gate("a"), gate);
+    close.payload = bytes_of("close");
+    expect_open_bug([&] { EXPECT_EQ(fate_of(rig, close), accepted); });
 }
 
 TEST_F(EndingsOfFormat3, TheLogAloneStopsACancelledCommand) {
