@@ -106,7 +106,13 @@ void mark_bystanders(const Submission& submission, const RosterLog& roster, Comm
 void sort_by_kinds(Submission& submission, const RosterLog& roster) {
     std::vector<NodeId> units =
         submission.zone.empty() ? submission.targets : roster.members(plain_name(submission.zone));
-    const Family meant = units.empty() ? Family::none : family_of_action(action_in(submission.payload));
+    const std::string action = units.empty() ? "" : action_in(submission.payload);
+    if (action == "close" || action == "sound") {
+        submission.leaning = Leaning::protects;
+    } else if (action == "open") {
+        submission.leaning = Leaning::opens;
+    }
+    const Family meant = family_of_action(action);
     if (meant == Family::none || also_speaks_to_others(submission.payload, meant)) {
         return;
     }

@@ -32,6 +32,9 @@ inline constexpr std::size_t overtaken_named_max = 64;
 
 inline constexpr std::size_t passed_marks_max = 256;  // they fit a request's head
 
+// Which of two commands stands if nobody can tell which was given first.
+enum class Leaning : std::uint8_t { none, protects, opens };
+
 struct Submission {
     Bytes payload;
     std::string retry_key;                            // empty for none; only its tag goes on air
@@ -73,6 +76,7 @@ struct Submission {
     // zones that it is not for. Both rise.
     std::vector<NodeId> addressees;
     std::vector<NodeId> bystanders;
+    Leaning leaning = Leaning::none;  // by its words too
     std::optional<Duration> arrived;  // on its host's own clock, which orders requests more exactly
 };
 

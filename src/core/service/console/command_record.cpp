@@ -295,6 +295,7 @@ Bytes encode_precedence(const CommandRecord& record) {
     out.number(record.ended_at);
     write_list(out, std::optional{record.submission.addressees}, node_bits);
     write_list(out, std::optional{record.submission.bystanders}, node_bits);
+    out.number(static_cast<std::uint64_t>(record.submission.leaning));
     return std::move(out).take();
 }
 
@@ -308,6 +309,8 @@ bool decode_precedence(ByteView bytes, CommandRecord& record) {
     for (std::vector<NodeId>* units : {&record.submission.addressees, &record.submission.bystanders}) {
         *units = read_list<NodeId>(in, units_max, node_bits).value_or(std::vector<NodeId>{});
     }
+    record.submission.leaning =
+        static_cast<Leaning>(in.number_up_to(static_cast<std::uint64_t>(Leaning::opens)));
     return in.ok();
 }
 

@@ -96,7 +96,8 @@ Overtaker::Overtaker(CommandBook& book, const WaitingLine& line, const OwnLog& l
     : book_(book), line_(line), log_(log), tries_(tries) {
     for (const auto& [sequence, urgent] : book_.urgent()) {
         if (urgent->claim == Claim::none && !is_settled(urgent->progress.state)) {
-            claim(*urgent);  // an earlier release took it
+            claim(*urgent);  // an earlier release took it, and it may be a "close"
+            urgent->submission.leaning = Leaning::protects;
         } else if (is_open(urgent->claim)) {
             open_[sequence] = urgent->progress.ticket;
         } else if (urgent->claim == Claim::dormant) {
@@ -245,11 +246,15 @@ bool Overtaker::make_way(BookedCommand& command) {
     return true;
 }
 
-std::vector<TryMark> Overtaker::yielding_marks(const BookedCommand& command) const {
+std::vector<TryMark> Overtaker::yielding_marks(const BookedCommand& command, Yielding yielding) const {
     std::vector<TryMark> marks;
     for (const Passer& passer :
          command.submission.urgent ? precedence_.passers_of(command) : std::vector<Passer>{}) {
         const BookedCommand& later = passer.urgent;
+        if (yielding == Yielding::in_log && !is_first_try(later) &&
+            !wins_in_doubt(later.submission, command.submission)) {
+            continue;
+        }
         if (has_key(later) && !binds(passer, command) && marks.size() < yielding_marks_max &&
             takes_a_target(later.submission, command.submission)) {
             marks.push_back(
@@ -294,7 +299,7 @@ bool Overtaker::keep_clear(BookedCommand& command, Entry& entry) const {
         withdraw_all_targets(command);
         return false;
     }
-    entry.overtaken = yielding_marks(command);
+    entry.overtaken = yielding_marks(command, Yielding::in_log);
     if (has_key(command) && clearances.size() <= std::min(clearances_max, room_for_marks(entry))) {
         entry.overtaken.insert(entry.overtaken.end(), clearances.begin(), clearances.end());
     }

@@ -30,8 +30,11 @@ public:
     [[nodiscard]] bool log_leaves_a_target(CommandRecord command) const;
 
     [[nodiscard]] bool holds(const BookedCommand& routine) const;
+    // If the log cannot date an entry, it takes the retry of an old command for a later one.
+    enum class Yielding : std::uint8_t { at_console, in_log };
     // For the later urgent commands that another console may put into the log before this urgent one.
-    [[nodiscard]] std::vector<TryMark> yielding_marks(const BookedCommand& command) const;
+    [[nodiscard]] std::vector<TryMark> yielding_marks(const BookedCommand& command,
+                                                      Yielding yielding = Yielding::at_console) const;
     // Keeps the entry from the units and zones of the urgent commands that passed it. False, and the command
     // loses all its targets, if it has no room for that.
     [[nodiscard]] bool keep_clear(BookedCommand& command, Entry& entry) const;

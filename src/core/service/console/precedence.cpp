@@ -45,6 +45,10 @@ bool are_for_other_kinds(const Submission& urgent, const Submission& other) {
 
 }  // namespace
 
+bool wins_in_doubt(const Submission& urgent, const Submission& other) {
+    return other.leaning != Leaning::protects && urgent.leaning != Leaning::opens;
+}
+
 bool takes_unit(const Submission& urgent, const Submission& other, NodeId unit) {
     return has(urgent.targets, unit) && !(has(urgent.bystanders, unit) && has(other.addressees, unit));
 }
@@ -87,7 +91,11 @@ Passer Precedence::passer(const BookedCommand& urgent) const {
 bool Precedence::was_given_before(const BookedCommand& command, const Passer& passer) const {
     const BookedCommand& urgent = passer.urgent;
     const std::optional<Instant> given = line_.placed_at(command);
-    if (given && passer.tried_by && *passer.tried_by <= *given) {
+    const bool may_guess = wins_in_doubt(urgent.submission, command.submission);
+    if (passer.tried_by && (given ? *passer.tried_by <= *given : !may_guess)) {
+        return false;
+    }
+    if (command.sequence > urgent.sequence && !may_guess && dating_error(command.submission) > Duration{}) {
         return false;
     }
     if (command.sequence > urgent.sequence) {

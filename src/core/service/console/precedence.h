@@ -35,6 +35,8 @@ private:
     const Deduplicator& tries_;
 };
 
+// Whether the urgent command overtakes one that only may be older. A doubt must never cost a "close".
+[[nodiscard]] bool wins_in_doubt(const Submission& urgent, const Submission& other);
 // Whether the urgent command keeps the other from that unit. A zone's "sound" leaves its gates their "close".
 [[nodiscard]] bool takes_unit(const Submission& urgent, const Submission& other, NodeId unit);
 [[nodiscard]] bool takes_a_target(const Submission& urgent, const Submission& other);

@@ -1248,6 +1248,7 @@ private:
         std::set<std::size_t> denied;  // the tries that were called expired or cancelled
         std::set<std::size_t> logged;
         std::optional<LogIndex> index;  // of the one that counts
+        std::set<std::size_t> passers;  // the urgent commands to the gate that were tried after it
 
         [[nodiscard]] bool was_denied_in_error() const {
             return !logged.empty() && !denied.empty() && *logged.begin() <= *denied.rbegin();
@@ -1270,6 +1271,11 @@ private:
             command.submission.first_try = command.tries == 0 && random_.chance(0.7);
             tries_.try_emplace(machine.offer(command.submission).command.ticket,
                                Try{number, command.tries++});
+            for (Command& older : commands_) {
+                if (older.tries > 0 && command.submission.urgent && !command.submission.targets.empty()) {
+                    older.passers.insert(number);
+                }
+            }
         }
     }
 
@@ -1298,7 +1304,7 @@ private:
     }
 
     // It counts exactly if it is the first, unless a countermand has named it. An urgent one yields only to
-    // another that counts.
+    // a later one that counts.
     void check_entry(const Entry& entry, Try attempt) {
         Command& command = commands_[attempt.command];
         RC_ASSERT(entry.repeat_of == command.index);
@@ -1306,9 +1312,8 @@ private:
             command.index = entry.index;
             has_cancelled_ = has_cancelled_ || !entry.overtaken.empty();
         }
-        const bool follows_urgent = std::ranges::any_of(commands_, [](const Command& other) {
-            return other.index && other.submission.urgent && !other.submission.targets.empty();
-        });
+        const bool follows_urgent = std::ranges::any_of(
+            command.passers, [this](std::size_t number) { return commands_[number].index.has_value(); });
         RC_ASSERT(command.index.has_value() ||
                   ((command.submission.urgent ? follows_urgent : has_cancelled_) && !entry.targets.empty()));
         command.logged.insert(attempt.number);
