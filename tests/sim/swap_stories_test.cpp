@@ -118,6 +118,21 @@ TEST_F(SwapStory, ANewCommandWaitsForNoSignature) {
     EXPECT_THAT(follow_inbox(100ms), ElementsAre(close));
 }
 
+TEST_F(SwapStory, NorDoesOneFromBeforeTheEnrolment) {
+    tell_gate();
+    mesh.crash(console);
+    mesh.run_for(60s);
+    revoke();
+    const LogIndex close = tell_gate(10, other_console);
+    swap();
+    ASSERT_TRUE(mesh.run_until(
+        [&] {
+            return mesh.status(gate).caught_up && mesh.status(gate).revocation.standing == Standing::holder;
+        },
+        60s));
+    EXPECT_THAT(follow_inbox(100ms), ElementsAre(close));
+}
+
 // To the console, the one that its disk lacks is just what a thief of the old gate could make.
 TEST_F(SwapStory, AConsoleSignsOnlyForWhatItsOwnDiskHasStamped) {
     const LogIndex unknown = tell_gate();

@@ -99,8 +99,8 @@ Ruling rule_on(const Pending& command, const Later& later, const Situation& now)
     }
     if (!command.seen.is_proven) {
         // Its console may be off for any time, so no patience ends that doubt.
-        return {command.seen.awaits_proof ? Ruling::Kind::doubtful : Ruling::Kind::unusable,
-                "not authenticated"};
+        const bool may_yet_move = command.seen.awaits_proof && command.request.fault.empty();
+        return {may_yet_move ? Ruling::Kind::doubtful : Ruling::Kind::unusable, "not authenticated"};
     }
     if (!command.request.fault.empty()) {
         return {Ruling::Kind::unusable, command.request.fault};

@@ -32,5 +32,13 @@ TEST(SwappedGate, MeanwhileObeysALaterCommandAndNoEarlierOpen) {
     EXPECT_EQ(gate.reports, (Words{"1 superseded", "3 done", "2 superseded"}));
 }
 
+TEST(SwappedGate, AwaitsNoProofOfACommandThatItCouldNotObey) {
+    UnitRig gate;
+    gate.add("close");
+    gate.add("sound", awaited);
+    gate.step_at({0, 10});
+    EXPECT_THAT(gate.reports, testing::UnorderedElementsAre("1 done", "2 not authenticated"));
+}
+
 }  // namespace
 }  // namespace emberline::act

@@ -1,11 +1,13 @@
 #include "core/service/read/proof_wait.h"
 
 #include "core/base/deadline.h"
+#include "core/service/read/entry_search.h"
 
 namespace emberline {
 
 namespace {
 constexpr const char* waited_key = "proof/waited";
+constexpr std::size_t held_commands_max = 32;  // an application needs only the last of each of its topics
 }  // namespace
 
 ProofWait::ProofWait(Host host, const Records& records) : host_(std::move(host)) {
@@ -45,7 +47,16 @@ void ProofWait::look(Instant now) {
 }
 
 bool ProofWait::holds_back(LogIndex index) const {
-    return (until_ || must_begin()) && last_command() <= std::max(index, swapped_at());
+    if (!until_ && !must_begin()) {
+        return false;
+    }
+    const auto awaits_too = [this](LogIndex next) {
+        const std::optional<Entry> entry = host_.log.entry(next);
+        return entry && host_.proofs.mac_of(*entry) == LateProofs::Mac::awaited;
+    };
+    EntrySearch later{{.unit = host_.config.id}, index + 1, end_of_log, held_commands_max};
+    return later.advance(host_.log, host_.roster) == EntrySearch::Progress::finished &&
+           later.found().size() < held_commands_max && std::ranges::all_of(later.found(), awaits_too);
 }
 
 std::optional<Entry> ProofWait::unproven_command() const {
