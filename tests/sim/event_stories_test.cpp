@@ -82,7 +82,18 @@ TEST(EventStory, AnEmptiedConsoleKeepsABulletinUntilItKnowsItsAuthor) {
         });
     };
     mesh.boot(emptied);
-    ASSERT_TRUE(mesh.run_until(holds_it_unread, 30s));
+    // The refill races the bulletin. Only a start at which the enrolment comes second sets the scene.
+    const auto has_read_it = [&] { return !heard_at(mesh, emptied).empty(); };
+    for (int starts = 1;; ++starts) {
+        ASSERT_TRUE(mesh.run_until([&] { return holds_it_unread() || has_read_it(); }, 30s));
+        if (!has_read_it()) {
+            break;
+        }
+        ASSERT_LT(starts, 12);
+        mesh.crash(emptied);
+        mesh.act(ActionKind::wipe_disk, emptied);
+        mesh.boot(emptied);
+    }
     mesh.crash(emptied);
     mesh.run_for(3min);
     mesh.boot(emptied);
