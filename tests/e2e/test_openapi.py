@@ -3,6 +3,7 @@
 import contextlib
 import json
 import re
+import shutil
 import uuid
 from pathlib import Path
 
@@ -106,6 +107,28 @@ def test_it_has_every_route_and_option_of_the_node_and_no_other(lone_console, op
             assert set(message.partition("takes ")[2].split(", ")) - {"none"} == options_of(operation), path
 
 
+def read_at_a_swapped_unit(call, cli, program, folder):
+    folder.mkdir()
+    with contextlib.closing(LiveMesh(program, folder, consoles=2, relays=5)) as mesh:
+        mesh.start_medium()
+        mesh.start()
+        sender, unit = mesh.consoles[0], mesh.relays[0]
+
+        def swap():
+            unit.kill()
+            cli("provision", folder / "nodes.csv", "--out", folder / "bundles", "--replace", unit.id)
+            shutil.rmtree(unit.data)
+            unit.start()
+
+        swap()  # a first replacement can still check its predecessor's MACs
+        sender.log(1)
+        assert sender.send("open ".ljust(200, "."), targets=unit.id, wait="delivered")["proof"] == "macs"
+        mesh.consoles[1].log(sender.status()["delivered"])
+        sender.kill()
+        swap()
+        eventually(lambda: b"awaits_proof" in call(unit, "GET", "/v1/log", stale="true").body)
+
+
 def test_every_answer_fits_it_and_every_field_of_it_is_answered(named_mesh, operations, cli, tmp_path):
     call = Client(operations)
     (tmp_path / "overtaking").mkdir()
@@ -166,4 +189,5 @@ def test_every_answer_fits_it_and_every_field_of_it_is_answered(named_mesh, oper
         eventually(lambda: "narrowest before" in status())
         call.check(operations["GET", "/v1/status"]["responses"]["200"]["content"]["application/json"]["schema"],
                    [json.loads(status("--json"))])
+    read_at_a_swapped_unit(call, cli, named_mesh.program, tmp_path / "swap")
     assert call.called == set(operations) and not call.unseen_fields()
