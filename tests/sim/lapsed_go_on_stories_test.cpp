@@ -71,6 +71,7 @@ TEST(LapsedGoOnStory, VotersThatReturnResumeWheneverTheStandInFailedBeforeItMove
 }
 
 TEST(LapsedGoOnStory, NodesCatchUpBesideARelayThatHasGoneOnAlone) {
+    constexpr std::size_t missed = 40;  // so many that only a checkpoint helps
     Story story;
     Mesh& mesh = story.mesh;
     story.order_at_cut_off_relay();
@@ -81,11 +82,13 @@ TEST(LapsedGoOnStory, NodesCatchUpBesideARelayThatHasGoneOnAlone) {
     std::erase(away, node(1));
     away.resize(2);
     std::ranges::for_each(away, [&](NodeId unit) { mesh.crash(unit); });
-    ASSERT_TRUE(story.accepts(30s));
+    for (std::size_t command = 0; command < missed; ++command) {
+        ASSERT_TRUE(story.accepts(30s));
+    }
     mesh.run_for(30s);
     std::ranges::for_each(away, [&](NodeId unit) { mesh.boot(unit); });
     for (const NodeId unit : away) {
-        EXPECT_TRUE(mesh.run_until([&] { return mesh.delivered_count(unit) == 2; }, 200s));
+        EXPECT_TRUE(mesh.run_until([&] { return mesh.delivered_count(unit) == 1 + missed; }, 200s));
     }
 }
 

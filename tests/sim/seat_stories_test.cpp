@@ -33,7 +33,9 @@ bool signs_off(Mesh& mesh, NodeId console) {
 }
 
 struct Yard {
-    explicit Yard(std::size_t units) : scenario(field(yard_of(units), 1)) { warm_up(mesh); }
+    explicit Yard(std::size_t units, std::size_t consoles = 1) : scenario(field(yard_of(units), consoles)) {
+        warm_up(mesh);
+    }
 
     void carry_orders() {
         ASSERT_TRUE(office.hand_to(node(1)));
@@ -86,6 +88,44 @@ TEST(SeatStory, RetiredVotersLeaveUnlessTheRestWouldBeNoQuorum) {
     }
 }
 
+TEST(SeatStory, ARetiredVoterKeepsItsSeatIfTheRestWouldNeedAConsoleThatHasSignedOff) {
+    Yard yard{3, 2};
+    ASSERT_TRUE(signs_off(yard.mesh, node(2)));
+    yard.retire({node(3)});
+    yard.mesh.run_for(2min);
+    yard.mesh.crash(node(2));
+    EXPECT_TRUE(accepts(yard.mesh));
+
+    yard.mesh.boot(node(2));
+    yard.mesh.run_for(2min);
+    EXPECT_THAT(yard.mesh.status(node(1)).voters, UnorderedElementsAreArray(nodes(1, 2)));
+}
+
+TEST(SeatStory, ARelayWithTheIdOfAFormerConsoleVotesLikeAnyOther) {
+    for (const bool was_retired : {false, true}) {
+        SCOPED_TRACE(was_retired);
+        Yard yard{3, 2};
+        Mesh& mesh = yard.mesh;
+        mesh.crash(node(2));
+        if (was_retired) {
+            yard.retire({node(2)});
+            mesh.run_for(1min);
+        }
+        mesh.host(node(2)).install(yard.office.enrol(node(2), Role::relay));
+        mesh.host(node(2)).disk().folder = {};
+        mesh.boot(node(2));
+        mesh.run_for(2min);
+        EXPECT_THAT(mesh.status(node(1)).voters, UnorderedElementsAreArray(nodes(1, 3)));
+        EXPECT_FALSE(mesh.status(node(3)).vote_needed);
+
+        yard.office.sign({.new_key = true});
+        yard.carry_orders();
+        mesh.run_for(30s);
+        mesh.crash(node(3));
+        EXPECT_TRUE(accepts(mesh));
+    }
+}
+
 // The model: a console may go exactly if most voters run without it.
 TEST(SeatStory, AConsoleThatSignsOffKnowsWhetherItsVoteIsNeededInAMeshOfAnySize) {
     for (std::size_t units = 3; units <= voters_max; ++units) {
@@ -124,16 +164,19 @@ TEST(SeatStory, AConsoleThatMayBeSwitchedOffTakesNoSeat) {
 
 TEST(SeatStory, AVoterThatStartsAtThePresentWhileItRunsStillMakesUpAQuorum) {
     Scenario scenario = field(yard_of(3), 1);
-    add_load(scenario, {node(1)}, 8, 1s, 60s);
+    add_load(scenario, {node(1)}, 20, 1s, 60s);
     Mesh mesh{scenario};
     warm_up(mesh);
     mesh.cut(FaultKind::partition, {node(3)});
     mesh.run_for(70s);
     mesh.heal();
-    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(node(3)).entries_missing > 0; }, 60s));
+    // It froze in the cut, so its return ends the view. One that ended later would seat it anew.
+    const ViewNumber view = mesh.status(node(3)).view + 1;
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(node(3)).view == view; }, 60s));
     mesh.call(node(3), [](Node& relay, Instant now) { relay.start_at_present(now); });
     mesh.run_for(10s);
     ASSERT_TRUE(mesh.status(node(3)).is_late_start);
+    ASSERT_EQ(mesh.status(node(3)).view, view);
     restart(mesh, {node(1)});
     EXPECT_TRUE(accepts(mesh, 3min));
 }

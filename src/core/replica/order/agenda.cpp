@@ -38,7 +38,7 @@ std::vector<Seating> first_seating(const ViewChangeState& view_change) {
 // A seat that is given up must leave a majority that runs, so the voters that stay show that first.
 bool have_the_rest_answered(const ViewChangeState& view_change, VoterSet barred) {
     const View& view = view_change.view();
-    const VoterSet called = view_change.call().voter_indexes & ~barred;
+    const VoterSet called = view_change.call().voter_indexes & ~leaving_voter_indexes(view_change);
     int answers = 0;
     for (const auto& [node, offer] : view_change.offers()) {
         const std::optional<VoterIndex> voter_index = view.voter_index_of(node);
@@ -139,9 +139,20 @@ VoterSet barred_voter_indexes(const ViewChangeState& view_change) {
     VoterSet barred = gone_voter_indexes(view_change);
     for (const NodeId node : view_change.barred().nodes) {
         const std::optional<VoterIndex> voter_index = view_change.view().voter_index_of(node);
-        barred |= voter_index ? bit(*voter_index) : 0;
+        barred |= voter_index && view_change.barred().unseats(node) ? bit(*voter_index) : 0;
     }
     return barred;
+}
+
+// A console that is no source has signed off or gone.
+VoterSet leaving_voter_indexes(const ViewChangeState& view_change) {
+    const View& view = view_change.view();
+    VoterSet leaving = barred_voter_indexes(view_change);
+    for (const NodeId console : view_change.consoles()) {
+        const std::optional<VoterIndex> voter_index = view.voter_index_of(console);
+        leaving |= voter_index && !view.source_index_of(console) ? bit(*voter_index) : 0;
+    }
+    return leaving;
 }
 
 std::size_t open_seats(const ViewChangeState& view_change) {

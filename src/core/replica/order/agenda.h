@@ -11,6 +11,8 @@ namespace emberline::ordering {
 [[nodiscard]] VoterSet silent_voter_indexes(const ViewChangeState& view_change);
 // The voters that must leave: the revoked, the retired, and those that an order to go on gives up.
 [[nodiscard]] VoterSet barred_voter_indexes(const ViewChangeState& view_change);
+// Those, and the others that may be switched off at any moment.
+[[nodiscard]] VoterSet leaving_voter_indexes(const ViewChangeState& view_change);
 // How many voter indexes are silent, barred or empty.
 [[nodiscard]] std::size_t open_seats(const ViewChangeState& view_change);
 // The source indexes whose console has asked for a source index in another boot, and has not been outbid.

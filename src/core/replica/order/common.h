@@ -29,14 +29,6 @@ struct Common {
 
     [[nodiscard]] const View& view() const { return timeline.view(); }
     [[nodiscard]] Duration stretch() const { return width.stretch(); }
-    // All that it knows of, revoked ones included.
-    [[nodiscard]] std::set<NodeId> consoles() const {
-        std::set<NodeId> nodes = view_change.barred().added_consoles;
-        for (const auto& [console, key] : credentials.consoles) {
-            nodes.insert(console);
-        }
-        return nodes;
-    }
     // Its disk has every command before this view, so replacing voters never thins out the old ones.
     [[nodiscard]] bool may_vouch() const { return timeline.has_reached_view() && log.is_whole(); }
 };

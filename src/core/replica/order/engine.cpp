@@ -72,6 +72,9 @@ Engine::Engine(const OrderContext& context, const Recovered& recovered, Instant 
       split_watch_(context.gossip_store),
       deadline_(now),
       was_damaged_(recovered.damaged) {
+    for (const auto& [console, key] : context.config.credentials.consoles) {
+        view_change_.list_console(console);
+    }
     if (context.queue != nullptr) {
         console_ = std::make_unique<ConsoleRole>(common_, *context.queue, saved_, now);
     }

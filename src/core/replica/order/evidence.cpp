@@ -44,7 +44,7 @@ bool Evidence::has_every_console_spoken() const {
                view_change.barred().nodes.contains(console);
     };
     return view_change.testimonies().size() == common_.view().source_count() &&
-           std::ranges::all_of(common_.consoles(), has_spoken);
+           std::ranges::all_of(view_change.consoles(), has_spoken);
 }
 
 bool Evidence::has_steady_quorum(std::uint64_t round) const {

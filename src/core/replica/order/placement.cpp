@@ -126,7 +126,7 @@ Moves choose_moves(const ViewChangeState& view_change, const std::optional<Hops>
         const std::optional<VoterIndex> voter_index = view_change.view().voter_index_of(node);
         if (offer.place && voter_index) {
             leavers[*voter_index] = *offer.place;
-        } else if (offer.place && view_change.is_fresh(offer) && !view_change.barred().nodes.contains(node)) {
+        } else if (offer.place && view_change.is_fresh(offer) && !view_change.barred().unseats(node)) {
             candidates.push_back({{node, offer.boot}, *offer.place});
         }
     }

@@ -89,13 +89,9 @@ VoterSet Seats::missing(Instant now) const {
     return where([&](const Seat& seat) { return is_missing(seat, now); });
 }
 
-// A console that is no source has signed off or gone, and may be switched off at any moment.
 VoterSet Seats::staying() const {
-    const std::set<NodeId> consoles = common_.consoles();
-    return ~barred_voter_indexes(common_.view_change) & where([&](const Seat& seat) {
-        return is_known(seat) && !seat.called &&
-               (!consoles.contains(seat.node) || common_.view().source_index_of(seat.node));
-    });
+    return ~leaving_voter_indexes(common_.view_change) &
+           where([this](const Seat& seat) { return is_known(seat) && !seat.called; });
 }
 
 std::optional<Instant> Seats::oldest_sign(VoterSet lost) const {

@@ -82,9 +82,16 @@ void ViewChangeState::start_view(const View& view) {
     }
 }
 
+std::set<NodeId> ViewChangeState::consoles() const {
+    std::set<NodeId> nodes = listed_consoles_;
+    nodes.insert(barred_.added_consoles.begin(), barred_.added_consoles.end());
+    std::erase_if(nodes, [this](NodeId node) { return barred_.relays.contains(node); });
+    return nodes;
+}
+
 std::vector<std::pair<NodeId, Offer>> ViewChangeState::ranked_volunteers() const {
     // A revoked unit knows not to offer, so such an offer should be its replacement's: the last resort.
-    const auto is_barred = [&](NodeId node) { return barred_.nodes.contains(node); };
+    const auto is_barred = [&](NodeId node) { return barred_.unseats(node); };
     const bool takes_any = std::ranges::all_of(view_.voters, is_barred, &Member::node);
     std::vector<std::pair<NodeId, Offer>> ranked;
     std::ranges::copy_if(facts_.offers, std::back_inserter(ranked), [&](const auto& offer) {

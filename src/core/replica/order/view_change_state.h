@@ -77,6 +77,9 @@ public:
 
     void set_barred(const Barred& barred) { news_ = std::exchange(barred_, barred) != barred || news_; }
     [[nodiscard]] const Barred& barred() const { return barred_; }
+    void list_console(NodeId console) { listed_consoles_.insert(console); }
+    // All that it knows of, revoked ones included.
+    [[nodiscard]] std::set<NodeId> consoles() const;
 
     void set_stretch(Duration stretch) { stretch_ = stretch; }
     void set_mesh_time(Stamp mesh_time) { mesh_time_ = mesh_time; }
@@ -207,6 +210,7 @@ private:
     View view_;
     Facts facts_;
     Barred barred_;
+    std::set<NodeId> listed_consoles_;  // in the bundle
     NewBoots new_boots_;
     Progress progress_heard_;
     Duration stretch_{};

@@ -112,6 +112,12 @@ void Revocation::follow_news(Instant now, Order& order) {
     leaving_ = chain_.voided(keys_.number(), keys_.next().value_or(0));
     next_key_since_ = keys_.next() ? std::optional{next_key_since_.value_or(now)} : std::nullopt;
     barred_ = {.nodes = chain_.former_members(), .added_consoles = chain_.added_consoles()};
+    for (const NodeId node : barred_.nodes) {
+        if (const Holder holder = chain_.roster().holder(node);
+            holder.role == Role::relay && !holder.is_retired && !leaving_.contains(node)) {
+            barred_.relays.insert(node);
+        }
+    }
     barred_.nodes.insert(leaving_.begin(), leaving_.end());
     is_barred_by_others_ = !is_revoked_ && barred_.nodes.erase(config_.id) > 0;
     order.set_barred(barred_);
@@ -143,8 +149,7 @@ bool Revocation::is_named_by_no_order() const {
 bool Revocation::have_all_left(const Order& order) const {
     const auto has_leaving = [&](const std::vector<NodeId>& members, bool is_own_boot) {
         return std::ranges::any_of(members, [&](NodeId node) {
-            return (leaving_.contains(node) || barred_.nodes.contains(node)) &&
-                   (node != config_.id || !is_own_boot);
+            return (leaving_.contains(node) || barred_.unseats(node)) && (node != config_.id || !is_own_boot);
         });
     };
     return !has_leaving(order.membership().source_indexes, order.roles().source) &&
