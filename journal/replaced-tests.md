@@ -239,3 +239,19 @@ Every change to an existing test, checker or limit up to `30655a92` was read as 
 | `Bystanders` and `test_target_sets.py` call their idle unit `relay`, where its kind was blank | stricter: a blank or unknown kind must now be awaited, and new cases hold that |
 | `test_board.py`, two fuzzers, and the tests of retries, zones, the census and the roster | as strict: each only gains cases |
 | the soak expects a default expiry of 30 s times the slow-down (seeds 1410008 and 1410012) | rightly corrected: the manual and the changelog now promise that, and the checker adds no slack to it. Chosen expiries and normal radios are judged as before. The seeds were not replayed for this reading |
+
+## After `1efd0f66`
+
+Each was read by someone who had not written it.
+
+| change | verdict |
+| --- | --- |
+| eleven tests of `Gate`, for `act`'s one set of rules | most had asserted a bug. Two checks, of requests for evidence and of reads, had become weaker, and are strict again |
+| `Log.HaltsWhenARefillDoesNotChain…` and four of `ForkWatchTest` | as strict on delivery: the old halts let garbage or a stray stop a sound node. The first no longer shows that a contradicted node comes to halt |
+| the cipher's and the nonces' tests | as strict or stricter |
+| `OrderHistories.NorOnceTheMeshIsOnlyOneViewBehindIt` makes its view by a voter's restart | as strict |
+| `test_board.py` awaits no relay for "close and sound"; `test_names.py` waits for catch-up; a roster's zones are not parted by commas | as strict, or had asserted a bug |
+| `CountermandStory.ARetryIsNewIfItsFirstTryHadExpired…` | it had asserted an "open" after its urgent "close" |
+| `RetryProperty` allows lone countermands | too loose: any urgent entry excused a void one. Now only a later one does. Any lone countermand still excuses a routine entry, as any marks did |
+| two stories of a swapped unit, and `AgeGauge.AnUnknownWaitDoesNotEndAnExpiry` | they had asserted the bugs |
+| `EventStory.AnEmptiedConsoleKeepsABulletin…` empties its console again until the bulletin wins its race with the refill | as strict: its assertions are the same, and it fails if the scene never occurs |
