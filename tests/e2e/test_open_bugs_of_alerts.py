@@ -1,0 +1,37 @@
+"""Open bugs of the alert rules."""
+
+import json
+import subprocess
+
+import pytest
+from open_bug import open_bug, promise
+
+pytestmark = open_bug
+
+
+@pytest.fixture
+def fires(repository, tmp_path):
+    """Whether any alert fires in five minutes of these samples, which are 5 s apart."""
+    def fires(samples):
+        query = {"expr": 'group(count_over_time(ALERTS{alertstate="firing"}[5m]))', "eval_time": "5m",
+                 "exp_samples": [{"labels": "{}", "value": 1}]}
+        series = [{"series": name, "values": values} for name, values in samples.items()]
+        (tmp_path / "test.yml").write_text(json.dumps({
+            "rule_files": [str(repository / "examples/monitoring/alerts.yml")], "evaluation_interval": "5s",
+            "tests": [{"interval": "5s", "input_series": series, "promql_expr_test": [query]}]}))
+        return subprocess.run(["promtool", "test", "rules", tmp_path / "test.yml"]).returncode == 0
+
+    assert fires({'up{job="emberline"}': "0x60"})
+    return fires
+
+
+def test_the_death_of_a_second_console_fires_an_alert(fires):
+    """It has its own token, and so its own job."""
+    promise(fires({'up{job="emberline"}': "1x60", 'up{job="emberline-truck"}': "0x60"}))
+
+
+def test_a_cut_off_console_that_keeps_restarting_fires_an_alert(fires):
+    since_boot = " ".join(["0 5 10 15 20 stale"] * 10)
+    promise(fires({'up{job="emberline"}': " ".join(["1 1 1 1 1 0"] * 10),
+                   'emberline_paused_seconds{job="emberline"}': since_boot,
+                   'emberline_uptime_seconds{job="emberline"}': since_boot}))
