@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "core/service/command/countermand.h"
 #include "core/service/console/tagging.h"
 #include "sim/swarm/draw.h"
 #include "sim/swarm/plot.h"
@@ -9,6 +10,15 @@
 namespace emberline {
 
 using namespace std::chrono_literals;
+
+namespace {
+
+bool is_try_of(const TryTag& tag, const Entry& entry) {
+    const std::optional<TryTag> its = try_tag_of(entry);
+    return its && have_same_hash(*its, tag) && entry.verdict != Verdict::forged;
+}
+
+}  // namespace
 
 void RetryingClients::send(NodeId console) {
     const std::size_t number = commands_.size();
@@ -76,6 +86,21 @@ std::set<LogIndex> RetryingClients::indexes_told(const Command& command, const s
     return indexes;
 }
 
+TriedCommand RetryingClients::history_of(const Command& command, const std::vector<Entry>& log) const {
+    TriedCommand history{command.submission.urgent, command.submission.targets};
+    for (const auto& [label, logged] : command.tries) {
+        if (const Mesh::Submitted& given = mesh_.submitted().at(label);
+            !given.refusal && !given.is_repeated) {
+            history.tries.push_back({given.console, label, given.at, logged, given.lost_at});
+        }
+    }
+    const TryTag tag = tag_of(command.submission, command.home, 0);
+    const auto first = std::ranges::find_if(
+        log, [&](const Entry& entry) { return is_try_of(tag, entry) && entry.verdict != Verdict::repeat; });
+    history.index = first != log.end() ? std::optional{first->index} : std::nullopt;
+    return history;
+}
+
 std::optional<std::string> RetryingClients::find_fault(std::vector<NodeId> nodes) {
     std::erase_if(nodes, [this](NodeId node) { return !mesh_.host(node).is_running(); });
     if (commands_.empty() || nodes.empty()) {
@@ -104,18 +129,21 @@ std::optional<std::string> RetryingClients::find_fault_of(const Command& command
                                                           const std::vector<NodeId>& nodes) {
     const Submission& submission = command.submission;
     const TryTag tag = tag_of(submission, command.home, 0);
+    const TryMark mark = mark_of(tag, submission.payload);
     std::optional<LogIndex> first;
     bool may_be_cancelled = false;
     for (const Entry& entry : log) {
-        may_be_cancelled =
-            may_be_cancelled || std::ranges::count(entry.overtaken, mark_of(tag, submission.payload)) > 0;
-        const std::optional<TryTag> its = try_tag_of(entry);
-        if (!its || !have_same_hash(*its, tag) || entry.verdict == Verdict::forged) {
+        may_be_cancelled = may_be_cancelled || std::ranges::count(countermand_in(entry).overtaken, mark) > 0;
+        if (!is_try_of(tag, entry)) {
             continue;
         }
         const bool is_repeat = entry.verdict == Verdict::repeat;
         has_seen_repeat_ = has_seen_repeat_ || is_repeat;
-        if (entry.repeat_of != first || (is_repeat && !first && !may_be_cancelled)) {
+        const auto yields_to = [&](const Command& other) {
+            return may_yield(entry, history_of(command, log), history_of(other, log));
+        };
+        if (entry.repeat_of != first ||
+            (is_repeat && !first && !may_be_cancelled && std::ranges::none_of(commands_, yields_to))) {
             return fmt::format("key {} first counts at {}, and entry {} is {} a repeat of {}",
                                submission.retry_key, first.value_or(0), entry.index,
                                is_repeat ? "called" : "not", entry.repeat_of.value_or(0));
