@@ -93,6 +93,9 @@ void run_daemon(const DaemonOptions& options, const ListeningHandler& on_listeni
     StatusLog status_log{loop, host};
     host.start(api);
     links.start(host);
+    if (config.role == Role::console) {
+        server.witness_arrivals();
+    }
     server.serve(
         api_authority, host_names, command_bytes_max,
         [&](const HttpRequest& request, const ExchangePointer& exchange) { api.handle(request, exchange); });

@@ -1,4 +1,4 @@
-"""Bytes that follow a request to a frozen console do not make its command younger."""
+"""Bytes that follow a request to a frozen console make its command neither younger nor older."""
 
 import contextlib
 import signal
@@ -6,8 +6,7 @@ import ssl
 import time
 
 import pytest
-from live_mesh import eventually
-from open_bug import open_bug, promise
+from live_mesh import SPEED, eventually
 from test_tls import ask, connect
 
 
@@ -21,12 +20,13 @@ def begin_another_request(link):
     link.sock.sendall(b"GET /v1/status HTTP/1.1\r\n")
 
 
-def give_in_a_stall(console, expiry_s, follow, options=""):
+def give_in_a_stall(console, expiry_s, follow, options="", before=lambda link: None):
     console.send(b"hello", wait="delivered")
     with connect(console) as link:
         ask(link, console, "GET", "/v1/status").read()
         console.process.send_signal(signal.SIGSTOP)
         time.sleep(0.3)
+        before(link)
         target = f"/v1/commands?wait=queued&expiry_s={expiry_s}{options}"
         link.request("POST", target, b"open", {"Authorization": f"Bearer {console.token}"})
         time.sleep(2.2)
@@ -45,21 +45,37 @@ def test_a_command_that_expired_in_the_stall_is_not_sent(lone_console, follow):
     assert give_in_a_stall(lone_console, 2, follow)["state"] == "expired"
 
 
-def test_one_that_cannot_have_expired_is_live_and_claims_no_greatest_age(lone_console):
-    give_in_a_stall(lone_console, 3600, say_goodbye)
-    lone_console.send(b"last", wait="delivered")
-    entry = lone_console.call("GET", "/v1/log", stale="true", **{"from": 2}).lines[0]
-    assert (entry["text"], entry["expiry"], entry["age_max_s"]) == ("open", "live", None)
+def logged_open(console):
+    console.send(b"last", wait="delivered")
+    return console.call("GET", "/v1/log", stale="true", **{"from": 2}).lines[0]
 
 
-def test_an_urgent_one_that_only_may_have_expired_is_sent_and_is_not_live(lone_console):
-    assert give_in_a_stall(lone_console, 2.4, say_goodbye, "&urgent=true")["state"] == "accepted"
-    lone_console.send(b"last", wait="delivered")
-    entry = lone_console.call("GET", "/v1/log", stale="true", **{"from": 2}).lines[0]
+@pytest.mark.parametrize("follow", [say_goodbye, begin_another_request])
+def test_one_that_came_late_in_the_stall_is_live_and_has_its_own_age(lone_console, follow):
+    given = []
+
+    def wait(link):
+        time.sleep(4)
+        given.append(time.monotonic())
+
+    give_in_a_stall(lone_console, 3600, follow, before=wait)
+    entry = logged_open(lone_console)
+    assert (entry["text"], entry["expiry"]) == ("open", "live")
+    assert 2.2 * SPEED <= entry["waited_s"] <= (time.monotonic() - given[0] + 1) * SPEED
+    assert entry["age_max_s"] >= 2.2 * SPEED
+
+
+@pytest.mark.parametrize("urgent", ["true", "false"])
+def test_one_between_others_that_only_may_have_expired_is_sent_and_is_not_live(lone_console, urgent):
+    def ask_first(link):
+        link.sock.sendall(f"GET /v1/status HTTP/1.1\r\nAuthorization: Bearer {lone_console.token}\r\n\r\n".encode())
+
+    command = give_in_a_stall(lone_console, 2.4, say_goodbye, f"&urgent={urgent}", ask_first)
+    assert command["state"] == "accepted"
+    entry = logged_open(lone_console)
     assert (entry["text"], entry["expired"], entry["age_max_s"]) == ("open", True, None)
 
 
-@open_bug
 def test_a_goodbye_puts_no_command_behind_a_later_urgent_one(lone_console):
     lone_console.send(b"hello", wait="delivered")
     headers = {"Authorization": f"Bearer {lone_console.token}"}
@@ -78,4 +94,4 @@ def test_a_goodbye_puts_no_command_behind_a_later_urgent_one(lone_console):
         lone_console.process.send_signal(signal.SIGCONT)
         assert second.getresponse().status == 200
     lone_console.send(b"last", wait="delivered")
-    promise(lone_console.call("GET", "/v1/log", stale="true").lines[-2]["text"] == "close")
+    assert lone_console.call("GET", "/v1/log", stale="true").lines[-2]["text"] == "close"

@@ -194,13 +194,11 @@ void CommandRoutes::note_stall(WallTime now) {
     }
 }
 
-// The kernel dates only a connection's last bytes. Those may be a later request, or the goodbye of TLS.
+// While this process runs, a request that waits in a pipeline is dated by the pipeline's last bytes.
 WallDuration CommandRoutes::dating_doubt(const HttpRequest& request) {
-    const WallTime now = WallClock::now();
-    note_stall(now);
-    const WallTime came_by = now - request.unread_for;
-    return request.is_followed && came_by < stall_ended_ + stall_min ? came_by - stall_began_
-                                                                     : WallDuration{};
+    note_stall(WallClock::now());
+    const bool is_in_stall = request.came_by > stall_began_ && request.came_by < stall_ended_ + stall_min;
+    return is_in_stall ? std::min(request.dating_doubt, request.came_by - stall_began_) : WallDuration{};
 }
 
 const CommandTotals& CommandRoutes::totals() {
@@ -259,9 +257,8 @@ void CommandRoutes::submit(const HttpRequest& request, const ExchangePointer& ex
     if (!waiter) {
         return;
     }
-    arrivals_.emplace(WallClock::now() - request.unread_for,
-                      Arrival{waiter, std::move(submission), dating_doubt(request)});
-    if (request.unread_for >= stall_min || WallClock::now() - awake_at_ >= stall_min) {
+    arrivals_.emplace(request.came_by, Arrival{waiter, std::move(submission), dating_doubt(request)});
+    if (WallClock::now() - request.came_by >= stall_min || WallClock::now() - awake_at_ >= stall_min) {
         gathering_until_ = WallClock::now() + stall_gathering;
     }
     submit_arrivals();

@@ -105,7 +105,7 @@ std::optional<Handoff> read_handoff(HttpRequest& request) {
 }
 
 void check_and_submit(boost::asio::io_context& loop, const HandoffRoutes& routes, const Handoff& handoff,
-                      HttpRequest request, const ExchangePointer& exchange, WallTime began) {
+                      const HttpRequest& request, const ExchangePointer& exchange, WallTime began) {
     // The queue would wait for the entry that the condition names, which may be another console's "take".
     const bool is_past_log = handoff.condition > routes.delivered();
     if (is_past_log && WallClock::now() - began < routes.log_patience) {
@@ -115,7 +115,7 @@ void check_and_submit(boost::asio::io_context& loop, const HandoffRoutes& routes
         });
         return;
     }
-    const auto on_end = [=](const Holders& holders, std::optional<HttpResponse> refusal) mutable {
+    const auto on_end = [=](const Holders& holders, std::optional<HttpResponse> refusal) {
         if (!refusal && is_past_log) {
             refusal = error_response(HttpStatus::bad_request, "past_log",
                                      "this console's log lacks the entry that the condition names, so it "
@@ -125,7 +125,6 @@ void check_and_submit(boost::asio::io_context& loop, const HandoffRoutes& routes
         if (refusal) {
             return exchange->reply(std::move(*refusal));
         }
-        request.unread_for += std::chrono::ceil<std::chrono::milliseconds>(WallClock::now() - began);
         refusing_bad_input(*exchange, [&] { routes.submit(request, exchange); });
     };
     read_holders(loop, routes.read_log, handoff.subject, on_end);
@@ -151,7 +150,7 @@ void read_holders(boost::asio::io_context& loop, const HttpHandler& read_log, co
 void submit_with_handoff(boost::asio::io_context& loop, const HandoffRoutes& routes, HttpRequest request,
                          const ExchangePointer& exchange) {
     if (const std::optional<Handoff> handoff = read_handoff(request)) {
-        check_and_submit(loop, routes, *handoff, std::move(request), exchange, WallClock::now());
+        check_and_submit(loop, routes, *handoff, request, exchange, WallClock::now());
     } else {
         routes.submit(request, exchange);
     }

@@ -34,6 +34,7 @@ void HttpServer::serve(ApiAuthority authority, std::vector<std::string> host_nam
                        std::size_t body_bytes_max, HttpHandler handler) {
     service_ = std::make_shared<Service>(
         Service{std::move(handler), {std::move(authority), std::move(host_names)}, body_bytes_max, &turns_});
+    service_->witness = witness_ ? &*witness_ : nullptr;
     accept();
 }
 

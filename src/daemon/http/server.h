@@ -4,6 +4,7 @@
 #include <boost/asio/steady_timer.hpp>
 
 #include "bundle/api_certificate.h"
+#include "daemon/http/arrival_witness.h"
 #include "daemon/http/exchange.h"
 #include "daemon/http/turns.h"
 #include "daemon/http/url.h"
@@ -17,6 +18,8 @@ public:
     // Listens at once; port 0 takes any free one. Throws InputError if it cannot.
     HttpServer(boost::asio::io_context& loop, const HostPort& place);
 
+    // Before serve(), where it matters when a request came while this process was frozen.
+    void witness_arrivals() { witness_.emplace(acceptor_.get_executor()); }
     // With and without TLS, on the one port. `host_names` go into its certificates.
     void serve(ApiAuthority authority, std::vector<std::string> host_names, std::size_t body_bytes_max,
                HttpHandler handler);
@@ -31,6 +34,7 @@ private:
     boost::asio::ip::tcp::acceptor acceptor_;
     boost::asio::steady_timer pause_;
     Turns turns_;
+    std::optional<ArrivalWitness> witness_;
     std::shared_ptr<Service> service_;
 };
 
