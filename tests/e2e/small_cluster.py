@@ -45,13 +45,13 @@ def assert_right_answers(report):
 def processes_naming(text):
     """Each live process with `text` in its command line: its arguments, by its id."""
     found = {}
-    for entry in Path("/proc").glob("[0-9]*/cmdline"):
+    for process in Path("/proc").glob("[0-9]*"):  # a deeper pattern raises if a process ends meanwhile
         try:
-            arguments = entry.read_text(errors="replace").split("\0")
+            arguments = (process / "cmdline").read_text(errors="replace").split("\0")
         except OSError:
             continue
         if any(str(text) in argument for argument in arguments):
-            found[int(entry.parent.name)] = arguments
+            found[int(process.name)] = arguments
     return found
 
 
