@@ -115,6 +115,17 @@ def final_states_stay(history: History) -> Findings:
             yield unless(after == before, f"{name} was {before}, and then {after}")
 
 
+def reached_by_newer_urgent(history: History, event: Event) -> set[int]:
+    """The units at which the log has a newer urgent command of the same console, which this one must not follow."""
+    name, console = event["body"]["command"], event["node"]
+    asked = history.first_ask(name)
+    older = {told["body"]["command"] for told in history.statements if precedes(told, asked)}
+    newer = (other for other, command in history.commands.items()
+             if command["urgent"] and command["console"] == console and other in history.index_of
+             and other not in older | {name} and history.first_ask(other)["began"] <= event["t"])
+    return {unit for other in newer for unit in history.reached(history.log[history.index_of[other]])}
+
+
 def nothing_is_dropped_without_cause(history: History) -> Findings:
     by_ticket = {(event["node"], event["body"]["ticket"]): event["body"]["command"] for event in history.statements}
 
@@ -128,7 +139,7 @@ def nothing_is_dropped_without_cause(history: History) -> Findings:
         body, console = event["body"], event["node"]
         command, began = history.commands[body["command"]], history.first_ask(body["command"])["began"]
         if command["urgent"] or not targets:
-            return False
+            return bool(targets) and set(targets) <= reached_by_newer_urgent(history, event)
         taken = urgent_targets(event)
         if body["cancelled_by"] is None:  # It has not been given up, or not yet.
             return body["state"] not in DROPPED and set(targets) <= taken
