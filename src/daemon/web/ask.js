@@ -21,8 +21,31 @@ export function ask(question, yes) {
   });
 }
 
-// `units` are its targets, as far as the page knows them.
-export async function isMeant(text, units, zone) {
+// Gives a test of whether these buttons have stood still, and in the open, for long enough to be aimed at.
+// `meaning` tells what they act on.
+export function watchButtons(id, meaning) {
+  let [layout, since] = ["", 0];
+  const isSteady = () => {
+    const places = [...byId(id).children].map((button) => [button.value, button.getBoundingClientRect()]);
+    const present = JSON.stringify([meaning(), byId("asking").open, places]);
+    if (present !== layout) {
+      [layout, since] = [present, performance.now()];
+    }
+    return performance.now() - since >= DOUBLE_TAP_MS;
+  };
+  const watch = () => {
+    isSteady();
+    requestAnimationFrame(watch);
+  };
+  watch();
+  return isSteady;
+}
+
+// `units` are its targets, as far as the page knows them. `slip` is the question for a tap that may have missed.
+export async function isMeant(text, units, zone, slip) {
+  if (slip) {
+    return ask(slip, capital(text));
+  }
   const action = actionIn(text);
   const actions = actionsWith(action);
   if (action === actions?.unsafe) {

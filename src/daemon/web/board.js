@@ -1,6 +1,6 @@
 // The first screen: the map, the zones, the units, and what can be done with the one that is chosen.
 
-import { DOUBLE_TAP_MS, isMeant } from "./ask.js";
+import { DOUBLE_TAP_MS, isMeant, watchButtons } from "./ask.js";
 import { TONES, isLow } from "./condition.js";
 import { actionsOf, countOf, hasPosition, sideOf, wordFor } from "./kinds.js";
 import { checkLinks, knownLinks, partnersOf, showLinks } from "./links.js";
@@ -188,9 +188,13 @@ function holdBack(card, text) {
   }, DOUBLE_TAP_MS);
 }
 
-async function send(text) {
+function questionFor({ textContent }) {
+  return [textContent, chosen.zone ? " in zone " : " ", element("bdi", "", chosen.zone || nameOf(chosen.node)), "?"];
+}
+
+async function send(text, slip) {
   const [mine, targets] = [chosen, chosenTarget()];
-  if (isHeldBack(mine, text) || !text.trim() || !await isMeant(text, chosenUnits(), chosen.zone)) {
+  if (isHeldBack(mine, text) || !text.trim() || !await isMeant(text, chosenUnits(), chosen.zone, slip)) {
     return;
   }
   show("chosen-problem");
@@ -211,9 +215,9 @@ async function send(text) {
 
 export function startBoard(draw) {
   redraw = draw;
-  const onButton = (id, act) => byId(id).addEventListener("click", ({ target }) => {
+  const onButton = (id, act) => byId(id).addEventListener("click", ({ target, detail }) => {
     const pressed = target.closest("button");
-    return pressed && act(pressed);
+    return pressed && act(pressed, detail > 0);
   });
   const onOutcome = async (target) => {
     const answer = target.matches(".seen") ? markSeen(target.value) : onClickInList({ target });
@@ -226,7 +230,8 @@ export function startBoard(draw) {
   onButton("zones", ({ value }) => choose(value === chosen.zone ? {} : { zone: value }));
   onButton("unchoose", () => choose({}));
   byId("headline").addEventListener("click", () => choose({})); // the gravest are at the top of the list
-  onButton("actions", ({ value }) => send(value));
+  const isSteady = watchButtons("actions", () => chosen.target);
+  onButton("actions", (pressed, isTap) => send(pressed.value, isTap && !isSteady() && questionFor(pressed)));
   onButton("recent", onOutcome);
   onButton("chosen-sent", onOutcome);
   onButton("whole-field", () => bringIntoView(allUnits()));
