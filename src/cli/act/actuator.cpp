@@ -133,10 +133,14 @@ void Actuator::look() {
         Inbox inbox{node_, view, state_.topic};
         // What seems a former name may be a topic that has yet to start.
         for (OtherTopic& other : around_.other_topics()) {
+            if (other.is_running || other.state.companions.contains(state_.topic.name)) {
+                state_.companions.insert(other.state.topic.name);
+            }
             inbox.others.push_back(std::move(other.state.topic));
         }
         InboxReading reading = read_on(inbox);
         read_again(inbox);
+        look_back(inbox, reading.commands);
         note_situation(view, reading, began_s);
         if (std::exchange(cursor_, reading.end) != reading.end &&
             (!reading.commands.empty() || state_.has_gone_back)) {
@@ -216,6 +220,29 @@ void Actuator::read_again(const Inbox& inbox) {
         }
     }
     state_.commands = std::move(commands);
+}
+
+// The cursor may have passed the safe position that is now the last one commanded: what followed it was given
+// up with its history, or 3.0.0 had no proof of it.
+void Actuator::look_back(const Inbox& inbox, std::vector<Pending>& news) {
+    if ((has_read_ && !state_.has_gone_back) || state_.topic.once || cursor_.empty() ||
+        !inbox.view.is_caught_up || !state_.commands.empty()) {
+        return;
+    }
+    std::vector<Pending> passed = inbox.read_after("").value_or(InboxReading{}).commands;
+    std::erase_if(passed, [&](const Pending& command) {
+        return command.index > inbox.view.delivered ||
+               (!news.empty() && command.index >= news.front().index) || !command.request.fault.empty() ||
+               (state_.has_gone_back && state_.was_done(command.cursor) == false);
+    });
+    if (passed.empty() || !is_safe(passed.back()) ||
+        (!state_.has_gone_back && state_.was_done(passed.back().cursor).has_value())) {
+        return;
+    }
+    if (std::erase(state_.outcomes, std::pair{passed.back().cursor, true}) > 0) {
+        passed.back().seen.reported = Outcome::done;
+    }
+    news.insert(news.begin(), std::move(passed.back()));
 }
 
 void Actuator::renew(Pending& command, Pending again) const {
@@ -479,7 +506,8 @@ bool Actuator::is_safe(const Pending& command) const {
 std::vector<OtherTopic> Actuator::other_topics() const {
     std::vector<OtherTopic> others = around_.other_topics();
     std::erase_if(others, [&](const OtherTopic& other) {
-        return !other.is_running && other.state.topic.actions == state_.topic.actions &&
+        return !other.is_running && !state_.companions.contains(other.state.topic.name) &&
+               other.state.topic.actions == state_.topic.actions &&
                (other.state.program == state_.program || other.state.program.empty());
     });
     return others;

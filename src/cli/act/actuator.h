@@ -39,6 +39,7 @@ private:
     void serve(NodeId unit);
     [[nodiscard]] InboxReading read_on(const Inbox& inbox);
     void read_again(const Inbox& inbox);
+    void look_back(const Inbox& inbox, std::vector<Pending>& news);
     void renew(Pending& command, Pending again) const;
     void take_in(std::vector<Pending> commands);
     void note_situation(const NodeView& view, const InboxReading& reading, double began_s);

@@ -131,7 +131,7 @@ std::string keep(std::vector<std::string> words, std::string_view payload,
     int killed = 0;
     char word = 0;
     const bool is_stopped = is_running && recv(keepers_line, &word, 1, MSG_DONTWAIT) == 1;
-    if (is_stopped) {
+    if (is_running) {  // it may have a motor to stop
         kill_run(getpid(), mark, SIGTERM);
         for (const auto deadline = Clock::now() + stop_patience;
              reap(program, killed) && Clock::now() < deadline;) {

@@ -46,8 +46,8 @@ void from_json(const Json& json, Pending& command) {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Topic, name, actions, safe, once)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Report, cursor, is_done, reason, partners)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TopicState, topic, program, unit, boot, cursors, has_gone_back, was_lost,
-                                   commands, outcomes, owed, position, timely, begun)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TopicState, topic, program, companions, unit, boot, cursors, has_gone_back,
+                                   was_lost, commands, outcomes, owed, position, timely, begun)
 // NOLINTEND(misc-use-internal-linkage)
 
 namespace {
@@ -64,6 +64,7 @@ void upgrade_from_3_0_0(Json& state) {
                             .moved_in = last.at("boot").get<std::string>()});
     }
     state.update({{"program", ""},
+                  {"companions", Json::array()},
                   {"was_lost", state.at("has_gone_back") == true && state.at("cursors").empty()},
                   {"commands", commands},
                   {"outcomes", Json::array()}});

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "cli/act/pending.h"
 
 namespace emberline::act {
@@ -17,6 +19,7 @@ inline constexpr const char* unknown_position = "unknown";
 struct TopicState {
     Topic topic;
     std::string program;  // tells a topic that was renamed from one that has stopped. Empty in 3.0.0's files
+    std::set<std::string> companions;  // topics that have run beside it, and so are not its former names
     NodeId unit = no_node;  // whose commands these are: the machine may later be given another's bundle
     std::string boot;       // of the machine, when this was saved
     // Every command through the last has been read. The others are to go back to, if the node gives up the

@@ -173,6 +173,20 @@ TEST(Event, DoesNotExpireBehindAnother) {
     EXPECT_EQ(siren.reports, (Words{"1 done", "2 done"}));
 }
 
+TEST(Position, ThatWasGivenUpYieldsToTheLastOneLeftIfThatIsSafe) {
+    for (const std::string kept : {"close", "open"}) {
+        UnitRig gate;
+        for (const std::string& action : {std::string{"close"}, kept, std::string{"open"}}) {
+            gate.add(action);
+            gate.step();
+        }
+        gate.log.pop_back();
+        gate.moves.clear();
+        gate.step_at({1, 30, 60});
+        EXPECT_EQ(gate.moves, kept == "close" ? Words{"close"} : Words{});
+    }
+}
+
 TEST(Event, KeepsItsTurnThoughItsUnitIsRenamed) {
     UnitRig siren{siren_topic()};
     siren.add("sound former=10 *=99", {{"own_name", "former"}});

@@ -47,6 +47,11 @@ TEST_F(Program, ThatMustStopMayTidyUpButNotGoOn) {
     EXPECT_TRUE(std::filesystem::exists(folder / "tidied"));
 }
 
+TEST_F(Program, ThatIsStuckMayTidyUpToo) {
+    EXPECT_EQ(run("trap ': > tidied' EXIT; trap 'exit 1' TERM; sleep 60", 5), "stuck");
+    EXPECT_TRUE(std::filesystem::exists(folder / "tidied"));
+}
+
 TEST_F(Program, AFailedMoveLeavesNothingRunningHoweverItDetached) {
     for (const auto& [then, limit_s, reason] :
          {std::tuple{"exit 3", 600, "program ended with 3"}, {"exit 0", 5, "stuck"}}) {

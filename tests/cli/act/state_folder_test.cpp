@@ -63,6 +63,18 @@ TEST(FileOf300, KeepsItsPositionItsReportsAndItsMoveForTheNextBoot) {
     }
 }
 
+TEST(FileOf300, DoesNotHideACloseThatWasUnprovenThen) {
+    UnitRig gate;
+    gate.add("open");
+    gate.add("close");
+    gate.saved = file_of_3_0_0({{"cursors", {"a-2"}}});
+    gate.restart();
+    gate.step_at({0, 30});
+    gate.restart();
+    gate.step_at({40, 70});
+    EXPECT_EQ(gate.moves, Words{"close"});
+}
+
 TEST(FileOf300, KeepsItsRefusal) {
     UnitRig gate;
     gate.add("open");

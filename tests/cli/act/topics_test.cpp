@@ -42,6 +42,17 @@ TEST_F(TwoTopics, AFormerNameIsNoOtherTopic) {
     EXPECT_EQ(std::pair(reports, state), std::pair(Words{"1 done"}, std::string{"close"}));
 }
 
+TEST_F(TwoTopics, OneThatHasRunBesideItIsNoFormerName) {
+    door.state.program = "own";
+    step();
+    door.is_running = false;
+    restart();
+    add("close");
+    step_at({0, 600, 1200});
+    EXPECT_EQ(reports, Words{"1 door is not running"});
+    EXPECT_THAT(state, testing::StartsWith("door "));
+}
+
 TEST_F(TwoTopics, ButItMayBeOneThatHasYetToStartSoItKeepsItsCommands) {
     door.is_running = false;
     for (const char* const program : {"own", ""}) {
