@@ -4,4 +4,6 @@
 
 **Cause,** as read. It goes by `caught_up`, and not by `await_records`.
 
-**Open.** No fix has been tried. `test_a_cut_off_console_does_not_call_the_register_complete` is expected to fail.
+**Fix.** It waits for word from the mesh that is newer than its own start. With none, it saves what the node knows and ends with 4.
+
+**Test.** `test_a_cut_off_console_does_not_call_the_register_complete`.

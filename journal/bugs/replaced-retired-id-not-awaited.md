@@ -4,4 +4,6 @@
 
 **Cause,** as read. `listed_ids` counts retired ids, which are in no zone until they enrol.
 
-**Open.** No fix has been tried. `test_a_retired_id_that_is_replaced_at_a_console_is_awaited_in_its_zone` is expected to fail.
+**Fix.** At a console, `provision` logs the enrolment at once, since it displaces nobody. With no console it refuses, as for an added gate.
+
+**Test.** `test_a_retired_id_that_is_replaced_is_awaited_in_its_zone`.

@@ -4,4 +4,6 @@
 
 **Cause,** as read. `ids_of` goes by the roster with its open orders.
 
-**Open.** No fix has been tried. `test_revoke_refuses_a_name_that_an_unfinished_rename_moves` is expected to fail.
+**Fix.** A name is refused while an open order takes it from its unit.
+
+**Test.** `test_revoke_refuses_a_name_that_an_unfinished_rename_moves`.

@@ -4,4 +4,6 @@
 
 **Cause,** as read. `consoles_with_spares` warns only of consoles.
 
-**Open.** No fix has been tried. `test_revoke_warns_of_a_relay_whose_replacement_has_not_been_heard` is expected to fail.
+**Fix.** It ends with 1 while any unit is still in that the register has replaced. Only the operator knows whether that unit is lost, or in use while its spare waits.
+
+**Test.** `test_revoke_warns_of_a_relay_whose_replacement_has_not_been_heard`.

@@ -4,4 +4,6 @@
 
 **Cause,** as read. A retirement covers only the generations that the register knows.
 
-**Open.** No fix has been tried.
+**Fix.** A retirement also voids the id, as a revocation does. No earlier enrolment counts after that, whatever its generation, and no earlier bundle opens the id's next wrap.
+
+**Test.** `test_a_retirement_ends_a_spare_that_the_register_has_forgotten`.

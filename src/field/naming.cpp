@@ -38,10 +38,14 @@ Naming merged(const Directory& before, const Roster& roster, std::span<const Nod
         const UnitLabel old = before.label_of(unit.id);
         const bool has_name =
             roster.has_names && std::ranges::count(roster.lines_of_unfit_names, unit.line) == 0;
-        const UnitLabel wanted{unit.id, has_name ? unit.label.name : old.name,
-                               roster.has_zones ? zones_as_before(unit.label.zones, old) : old.zones,
-                               unit.label.place ? unit.label.place : old.place,
-                               roster.has_kinds ? unit.label.kind : old.kind};
+        UnitLabel wanted{unit.id, has_name ? unit.label.name : old.name,
+                         roster.has_zones ? zones_as_before(unit.label.zones, old) : old.zones,
+                         unit.label.place ? unit.label.place : old.place,
+                         roster.has_kinds ? unit.label.kind : old.kind};
+        if (wanted.zones.empty() && roster.has_kinds &&
+            (wanted.kind == "relay" || wanted.kind == "console")) {
+            wanted.kind.clear();  // only in a zone does it say more than the role: that it owes no report
+        }
         if (std::ranges::binary_search(fixed, unit.id) && as_recorded(wanted) != as_recorded(old)) {
             naming.kept.push_back(unit.id);
         } else {

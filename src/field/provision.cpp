@@ -91,7 +91,9 @@ bool was_ever_retired(const AdminHistory& history, NodeId id) {
 void enrol_unit(const Unit& unit, Register& known) {
     const bool is_new = !known.roles.contains(unit.id) || known.untold.added.contains(unit.id);
     (is_new ? known.untold.added : known.untold.replaced).insert(unit.id);
-    known.retired.erase(unit.id);
+    if (known.retired.erase(unit.id) > 0) {
+        known.returning.insert(unit.id);
+    }
     const bool has_founding_label =
         known.is_founding_unit(unit.id) && !was_ever_retired(known.history, unit.id);
     const auto label = has_founding_label ? std::nullopt : std::optional{known.names.label_of(unit.id)};
@@ -136,6 +138,30 @@ void list_units_for_consoles(const Register& known, const fs::path& folder) {
             }
         }
     }
+}
+
+Naming enrol_units(const Roster& roster, std::span<const NodeId> replace, const fs::path& folder,
+                   Register& known) {
+    const std::vector<Unit> units = units_to_enrol(known, roster, replace, folder);
+
+    // An id may have been revoked before any enrolment had labelled it.
+    std::vector<NodeId> labelled;
+    for (const auto& [id, role] : known.roles) {
+        if (known.is_founding_unit(id) || !contains(replace, id) ||
+            known.names.label_of(id) != UnitLabel{id}) {
+            labelled.push_back(id);
+        }
+    }
+    Naming naming = name_units(known.names, roster, labelled);
+    known.names = std::move(naming.directory);
+    std::erase_if(naming.shared, [&](const std::string& name) { return known.called(name).size() < 2; });
+    for (const Unit& unit : units) {
+        enrol_unit(unit, known);
+    }
+    if (known.renews_consoles) {
+        note_consoles_to_renew(known, folder);
+    }
+    return naming;
 }
 
 void write_untold_bundles(const Register& known, const fs::path& folder, const BundleProgress& progress) {
@@ -253,30 +279,29 @@ void require_extensible(const Roster& roster, std::span<const NodeId> replace, c
     }
 }
 
+std::vector<NodeId> unawaited_units(const Roster& roster, std::span<const NodeId> replace,
+                                    const fs::path& folder) {
+    Register known = read_register(folder);
+    const std::vector<NodeId> before = pending_members(roster, known);
+    enrol_units(roster, replace, folder, known);
+    std::vector<NodeId> ids;
+    std::ranges::set_difference(pending_members(roster, known), before, std::back_inserter(ids));
+    return ids;
+}
+
+void register_units(const Roster& roster, std::span<const NodeId> replace, const fs::path& folder) {
+    const RegisterLock lock{folder};
+    Register known = lock.read();
+    enrol_units(roster, replace, folder, known);
+    lock.write(known);
+}
+
 // The register comes first, so no bundle has a generation that it could give out again.
 Provisioned extend_mesh(const Roster& roster, std::span<const NodeId> replace, const fs::path& folder,
                         const BundleProgress& progress, const std::function<void(const Provisioned&)>& tell) {
     const RegisterLock lock{folder};
     Register known = lock.read();
-    const std::vector<Unit> units = units_to_enrol(known, roster, replace, folder);
-
-    // An id may have been revoked before any enrolment had labelled it.
-    std::vector<NodeId> labelled;
-    for (const auto& [id, role] : known.roles) {
-        if (known.is_founding_unit(id) || !contains(replace, id) ||
-            known.names.label_of(id) != UnitLabel{id}) {
-            labelled.push_back(id);
-        }
-    }
-    Naming naming = name_units(known.names, roster, labelled);
-    known.names = std::move(naming.directory);
-    std::erase_if(naming.shared, [&](const std::string& name) { return known.called(name).size() < 2; });
-    for (const Unit& unit : units) {
-        enrol_unit(unit, known);
-    }
-    if (known.renews_consoles) {
-        note_consoles_to_renew(known, folder);
-    }
+    Naming naming = enrol_units(roster, replace, folder, known);
     lock.write(known);
     write_untold_bundles(known, folder, progress);
     list_units_for_consoles(known, folder);

@@ -52,6 +52,12 @@ Provisioned found_mesh(const Bundle& mesh, const Roster& roster, const std::file
 // Throws what extend_mesh() would, and writes nothing.
 void require_extensible(const Roster& roster, std::span<const NodeId> replace,
                         const std::filesystem::path& folder);
+// Those to which extend_mesh() would give zones that the mesh does not await them in. Writes nothing.
+[[nodiscard]] std::vector<NodeId> unawaited_units(const Roster& roster, std::span<const NodeId> replace,
+                                                  const std::filesystem::path& folder);
+// Only signs the enrolments. The next extend_mesh() writes their bundles.
+void register_units(const Roster& roster, std::span<const NodeId> replace,
+                    const std::filesystem::path& folder);
 // Writes bundles for the roster's units that the folder's mesh does not have yet, and anew for `replace`.
 // An id that the mesh has keeps its label. Until `tell` has returned, a later run lists this one's bundles
 // too.

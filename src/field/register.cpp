@@ -111,6 +111,7 @@ Register read_register(const std::filesystem::path& folder, const Authority& if_
         result.mesh.config.directory = directory_from_json(document.at("founding"));
         result.mesh.config.roster = document.at("founding").at("ids").get<std::vector<NodeId>>();
         result.retired = document.at("retired").get<std::set<NodeId>>();
+        result.returning = document.value("returning", std::set<NodeId>{});
         result.renews_consoles = document.at("renews_consoles");
         for (const auto& [name, ids] : untold_fields) {
             result.untold.*ids = document.at("untold").at(name).get<std::set<NodeId>>();
@@ -145,6 +146,7 @@ void RegisterLock::write(const Register& known, std::string_view file) const {
     document["founding"] = directory_to_json(known.mesh.config.directory);
     document["founding"]["ids"] = known.mesh.config.roster;
     document["retired"] = known.retired;
+    document["returning"] = known.returning;
     document["renews_consoles"] = known.renews_consoles;
     for (const auto& [name, ids] : untold_fields) {
         document["untold"][name] = known.untold.*ids;

@@ -28,6 +28,8 @@ struct Register {
     // As the mesh last showed them, and of the units that have been added since.
     Directory names;
     std::set<NodeId> retired;
+    std::set<NodeId>
+        returning;  // retired ids with a new bundle, which the mesh is not known to have enrolled
     bool renews_consoles = false;  // it is of an earlier release, whose consoles may lack pair keys
     UntoldBundles untold;
 

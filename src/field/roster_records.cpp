@@ -97,6 +97,16 @@ void learn(const MeshRecords& records, Register& known) {
     known.retired.clear();
     std::ranges::copy_if(std::views::keys(known.roles), std::inserter(known.retired, known.retired.end()),
                          [&](NodeId id) { return roster.holder(id).is_retired; });
+    known.returning = present_roster(records, known).retired();
+    std::erase_if(known.returning, [&](NodeId id) { return roster.holder(id).is_retired; });
+}
+
+bool is_name_moving(std::string_view name, const MeshRecords& records, const Register& known) {
+    const RosterLog roster = present_roster(records, known);
+    const std::vector<NodeId> coming = known.called(name);
+    return std::ranges::any_of(roster.called(name), [&](NodeId id) {
+        return !roster.holder(id).is_retired && std::ranges::count(coming, id) == 0;
+    });
 }
 
 bool lacks_earlier_names(const MeshRecords& records, const Register& known) {
@@ -104,14 +114,14 @@ bool lacks_earlier_names(const MeshRecords& records, const Register& known) {
            !coming_roster(records, known).restated_at();
 }
 
-std::vector<NodeId> consoles_with_spares(const MeshRecords& records, const Register& known) {
+std::vector<NodeId> units_with_spares(const MeshRecords& records, const Register& known) {
     const RosterLog roster = present_roster(records, known);
     std::vector<NodeId> ids;
     for (const auto& [id, latest] : known.authority.incarnations) {
         const Holder holder = roster.holder(id);
-        const bool is_console =
-            holder.since == 0 ? known.history.first_consoles.contains(id) : holder.role == Role::console;
-        if (is_console && holder.incarnation != latest) {
+        const bool has_earlier_unit =
+            holder.since == 0 ? known.is_founding_unit(id) || latest.generation > 1 : holder.role.has_value();
+        if (has_earlier_unit && holder.incarnation != latest) {
             ids.push_back(id);
         }
     }
@@ -122,7 +132,8 @@ std::vector<NodeId> pending_members(const Roster& roster, const Register& known)
     const std::set<NodeId> listed = listed_ids(known, known.history.confirmed);
     std::vector<NodeId> ids;
     for (const Unit& unit : roster.units) {
-        if (!listed.contains(unit.id) && !known.names.label_of(unit.id).zones.empty()) {
+        if ((!listed.contains(unit.id) || known.returning.contains(unit.id)) &&
+            !known.names.label_of(unit.id).zones.empty()) {
             ids.push_back(unit.id);
         }
     }
@@ -137,11 +148,12 @@ std::vector<Bytes> lost_enrolments(const MeshRecords& records, const Register& k
         const auto seen = known.history.readers.find(id);
         const UnitGeneration generation = enrolment.incarnation.generation;
         const bool was_seen = seen != known.history.readers.end() && seen->second == generation;
-        // It may have come on unseen. An id's first unit displaces none, so its zones can await it anyway.
+        // If it displaces no unit, its zones can await it before it comes on. A spare for a retired id is a
+        // reader by then.
+        const bool is_retired = roster.holder(id).is_retired;
         const bool is_new_member =
-            generation == 1 && enrolment.label && !enrolment.label->zones.empty() && !roster.lists(id);
-        // A spare for a retired id has that generation before it has come on.
-        if ((was_seen || is_new_member) && !roster.holder(id).is_retired && roster.would_count(enrolment)) {
+            (is_retired || !roster.lists(id)) && !known.names.label_of(id).zones.empty();
+        if (((was_seen && !is_retired) || is_new_member) && roster.would_count(enrolment)) {
             lost.push_back(bytes);
         }
     }

@@ -23,13 +23,16 @@ void learn(const MeshRecords& records, Register& known);
 // A copy of a register of release 2.0.0, which lacks names that bundles have had since.
 [[nodiscard]] bool lacks_earlier_names(const MeshRecords& records, const Register& known);
 
+// A unit has it in the mesh, and will lose it by one of the register's open orders.
+[[nodiscard]] bool is_name_moving(std::string_view name, const MeshRecords& records, const Register& known);
+
 // Those that are still in, although the register has issued a replacement.
-[[nodiscard]] std::vector<NodeId> consoles_with_spares(const MeshRecords& records, const Register& known);
+[[nodiscard]] std::vector<NodeId> units_with_spares(const MeshRecords& records, const Register& known);
 
 // The units of `roster` that have zones, and that the mesh has not been seen to list. No zone awaits them.
 [[nodiscard]] std::vector<NodeId> pending_members(const Roster& roster, const Register& known);
 
-// Signed: the enrolments that the mesh may have had, which still count, and that it lacks now.
+// Signed: the enrolments that the mesh lacks, if it has had them, or a zone is incomplete without them.
 [[nodiscard]] std::vector<Bytes> lost_enrolments(const MeshRecords& records, const Register& known);
 
 // Signs the records that list every unit of the register and of `roster`, so that one is missed even if it

@@ -1,6 +1,6 @@
 #include "scenario/label_columns.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <boost/algorithm/string/classification.hpp>
 #include <boost/algorithm/string/split.hpp>
@@ -42,9 +42,6 @@ LabelColumns::LabelColumns(const CsvReader& table, Roster& roster)
 
 UnitLabel LabelColumns::read(const CsvReader& table, NodeId id) const {
     UnitLabel label{.id = id, .zones = read_zones(table), .kind = read_kind(table)};
-    if (label.zones.empty() && (label.kind == "relay" || label.kind == "console")) {
-        label.kind.clear();  // only in a zone does it say more than the role: that the unit owes no report
-    }
     const std::string name{name_ ? table.text(*name_) : ""};
     const auto doubt = [&](std::string_view cell, std::string_view why) {
         if (roster_.doubt_of_labels.empty()) {
@@ -53,6 +50,11 @@ UnitLabel LabelColumns::read(const CsvReader& table, NodeId id) const {
     };
     if (boost::locale::conv::utf_to_utf<char>(name, boost::locale::conv::skip) != name) {
         doubt(name, "is not UTF-8. Save the roster as \"CSV UTF-8\"");
+    }
+    if ((name_ || zones_ || kind_) && table.is_longer_than_header()) {
+        doubt(fmt::format("{}", fmt::underlying(id)),
+              "has a row with more cells than the header. Put quotes around a cell that holds a separator, "
+              "or delete the empty cells at the row's end");
     }
     static const boost::regex utm_zone{R"(\d\d? ?[C-HJ-NP-X])"};
     if (may_be_utm_ && zones_ && boost::regex_match(std::string{table.text(*zones_)}, utm_zone)) {
@@ -105,6 +107,13 @@ std::vector<std::string> parse_zones(std::string_view list) {
             throw InputError(
                 fmt::format("names the zone {}: part zones with a plain ';', and leave out commas and '{}'",
                             in_quotes(trimmed(cell)), zone_prefix));
+        }
+        // A name's dashes count as spaces, so "Level -1" would be the zone "Level 1".
+        static const boost::regex minus_sign{"(^|[-_\\s]|\u00a0)(-|\uff0d)\\d"};
+        if (boost::regex_search(cell, minus_sign)) {
+            throw InputError(fmt::format(
+                "names the zone {}, whose minus sign would be lost: write it as a word, or write {}",
+                in_quotes(trimmed(cell)), in_quotes(zone)));
         }
         zones.insert(zone);
     }

@@ -130,8 +130,8 @@ void RosterCheck::apply(const UnitRecord& record, Roster& roster) {
         roster.units[id].voided_by = record.number;
     }
     for (const auto& [id, generation] : record.retired) {
-        if (Unit& unit = roster.units[id]; generation >= unit.generation) {
-            unit.generation = generation;
+        if (Unit& unit = roster.units[id]; unit.voided_by == record.number || generation >= unit.generation) {
+            unit.generation = std::max(unit.generation, generation);
             unit.is_retired = true;
         }
     }

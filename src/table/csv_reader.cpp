@@ -125,6 +125,10 @@ bool CsvReader::next() {
     return false;
 }
 
+bool CsvReader::is_longer_than_header() const {
+    return rows_->cell_count() > header_.size();
+}
+
 // As where two files were joined.
 bool CsvReader::repeats_header() const {
     for (std::size_t cell = 0; cell < header_.size(); ++cell) {

@@ -11,6 +11,7 @@
 #include "modem/radio_profile.h"
 #include "scenario/command_lines.h"
 #include "tools/commands.h"
+#include "tools/revoke.h"
 #include "tools/roster_change.h"
 
 namespace emberline {
@@ -28,6 +29,7 @@ struct ProvisionOptions {
     bool adds_authority = false;
     bool demands_proof = false;
     bool rename = false;
+    bool unawaited = false;
 };
 
 std::string describe_founding(const Provisioned& done, const std::string& folder) {
@@ -127,8 +129,9 @@ std::string describe_change(const RosterChanged& changed) {
             fmt::format("Listed, or with new names, zones, places or kinds: {}.\n", listed(changed.renamed));
     }
     if (!changed.retired.empty()) {
-        words += fmt::format("Retired: {}. They can read along until you run `emberline revoke`.\n",
-                             listed(changed.retired));
+        words +=
+            fmt::format("Retired: {}. The mesh has a new key, which they lack. Back up the register again.\n",
+                        listed(changed.retired));
     }
     return words;
 }
@@ -185,6 +188,41 @@ void require_no_change(const ProvisionOptions& options, const std::string& folde
     }
 }
 
+// Nothing can tell the mesh of a unit that never comes on, so no bundle is written before the mesh knows of
+// it.
+void require_all_awaited(const ProvisionOptions& options, const Roster& roster) {
+    const std::vector<NodeId> ids = unawaited_units(roster, options.replace, options.desk.folder);
+    if (!ids.empty()) {
+        throw InputError(fmt::format(
+            "the mesh must be told of {} first, or their zones would be confirmed without them: give a "
+            "running console, by --data or --url. If the mesh has not begun, provision it anew, into another "
+            "folder. If neither can be done, add --unawaited, and command them by id until they answer",
+            listed(ids)));
+    }
+}
+
+RosterChanged change_at_console(const ProvisionOptions& options, const Roster& roster, Output& output) {
+    require_extensible(roster, options.replace, options.desk.folder);
+    OrderDesk desk = reach_console(options.desk);
+    RosterChanged changed = change_roster(options.desk, desk, roster, options.rename, options.retire, output);
+    register_units(roster, options.replace, options.desk.folder);
+    if (!enrol_returning_units(options.desk, desk, output)) {
+        throw CommandFailure(
+            ExitCode::undecided,
+            "A retired id is not yet back in its zones. Run this again, here or at any other console");
+    }
+    if (const std::string obstacle = options.retire.empty() && changed.retired.empty()
+                                         ? ""
+                                         : shut_out_former_units(options.desk, desk, output);
+        !obstacle.empty()) {
+        throw CommandFailure(ExitCode::undecided,
+                             fmt::format("The units are retired, but CAN STILL READ, since the key has not "
+                                         "changed yet. {}\nRun this again, or `emberline revoke` with no id",
+                                         obstacle));
+    }
+    return changed;
+}
+
 ExitCode run_provision(const ProvisionOptions& options, Output& output) {
     const Roster roster = read_roster(options.roster);
     roster.require_trusted_labels();
@@ -218,7 +256,9 @@ ExitCode run_provision(const ProvisionOptions& options, Output& output) {
             done.pending.clear();  // the log lists them all, even if a change of key is still open
         }
         // A swap is not held up by an earlier run's units.
-        is_pending = !done.pending.empty() && (done.replaced.empty() || !done.added.empty());
+        is_pending = !done.pending.empty() &&
+                     (done.replaced.empty() || !done.added.empty() ||
+                      std::ranges::find_first_of(done.replaced, done.pending) != done.replaced.end());
         output.result(
             {{"mesh", hex_name(done.mesh)},
              {"folder", options.desk.folder.string()},
@@ -246,10 +286,12 @@ ExitCode run_provision(const ProvisionOptions& options, Output& output) {
         Bundle mesh = draw_mesh(roster, options.not_founders, options.slowdown.value_or(1));
         mesh.config.dictionary = dictionary_of(options);
         tell(found_mesh(mesh, roster, options.desk.folder, progress, {options.demands_proof}));
+    } else if (is_change) {
+        changed = change_at_console(options, roster, output);
+        extend_mesh(roster, {}, options.desk.folder, progress, tell);
     } else {
-        if (is_change) {
-            require_extensible(roster, options.replace, options.desk.folder);
-            changed = change_roster(options.desk, roster, options.rename, options.retire, output);
+        if (!options.unawaited) {
+            require_all_awaited(options, roster);
         }
         extend_mesh(roster, options.replace, options.desk.folder, progress, tell);
     }
@@ -275,9 +317,12 @@ void add_provision_command(Command program) {
     const Option rename =
         command.flag("--rename", options.rename,
                      "Give running units the roster's names, zones, places and kinds, through a console");
-    const Option retire =
-        command.option("--retire", options.retire, "Take these nodes off the roster, through a console")
-            .excludes(replace);
+    const Option retire = command
+                              .option("--retire", options.retire,
+                                      "Take these nodes off the roster and change the key, through a console")
+                              .excludes(replace);
+    command.flag("--unawaited", options.unawaited,
+                 "Add to zones with no console, though those are confirmed without a unit until it is on");
     command.option("--not-founders", options.not_founders, "Nodes that must not found the new mesh");
     command.option("--slowdown", options.slowdown, "Run the new mesh this many times slower, for slow radios")
         .between(1, slowdown_max);

@@ -1,3 +1,5 @@
+#include "tools/revoke.h"
+
 #include <fmt/format.h>
 
 #include "bundle/secrets.h"
@@ -27,6 +29,12 @@ std::vector<NodeId> ids_of(const RevokeOptions& options, const Register& known, 
         if (!id && lacks_earlier_names(records, known)) {
             throw InputError(
                 fmt::format("this register may be an old copy, in which {} is another unit: give an id",
+                            in_quotes(unit)));
+        }
+        if (!id && is_name_moving(unit, records, known)) {
+            throw InputError(
+                fmt::format("a change that is not yet in force at this console takes the name {} from its "
+                            "unit: give an id",
                             in_quotes(unit)));
         }
         const std::vector<NodeId> meant = id ? std::vector{NodeId{*id}} : known.called(unit);
@@ -98,11 +106,18 @@ Register sign(const RevokeOptions& options, const OrderDesk& desk, const std::ve
     return known;
 }
 
+// Without the ids that are only retired.
+std::vector<NodeId> revoked_ids(const AdminHistory& history) {
+    std::vector<NodeId> ids;
+    std::ranges::set_intersection(history.revoked, revoked_after(history, 0), std::back_inserter(ids));
+    return ids;
+}
+
 std::string describe_done(const RevokeOptions& options, const AdminHistory& history) {
     if (history.keys.empty()) {
         return "Nothing to do: no unit has been revoked. Name the ids of those to take out.";
     }
-    const std::vector<NodeId> revoked(history.revoked.begin(), history.revoked.end());
+    const std::vector<NodeId> revoked = revoked_ids(history);
     return fmt::format(
         "{}The mesh has taken {}, and uses key {}. Units that are off or out of reach follow when they "
         "return.\n"
@@ -132,13 +147,13 @@ std::string describe_reissued(const std::vector<NodeId>& nodes) {
         listed(nodes));
 }
 
-std::string describe_still_in(const std::vector<NodeId>& consoles) {
+std::string describe_still_in(const std::vector<NodeId>& nodes) {
     return fmt::format(
-        "No order is left open. But the replacement of console {} has not been on the air, so the old one is "
+        "No order is left open. But the replacement of node {} has not been on the air, so the old one is "
         "STILL IN.\n"
         "If that is lost, name it here, and then run `provision --replace` again. If not, nothing is left to "
         "do.",
-        listed(consoles));
+        listed(nodes));
 }
 
 std::string describe_update(const AdminHistory& history) {
@@ -156,8 +171,24 @@ std::string describe_update(const AdminHistory& history) {
     return words;
 }
 
+// Until the console has every record that the mesh had at `since`. Its `caught_up` speaks only of its start,
+// and a cut takes a while to show as a pause. False if time runs out.
+bool await_records(std::chrono::steady_clock::time_point since, OrderDesk& desk, Output& output) {
+    auto asked = since;  // the next status is no older
+    const auto has_them = [&] {
+        const std::chrono::duration<double> passed =
+            std::exchange(asked, std::chrono::steady_clock::now()) - since;
+        const nlohmann::json& age = desk.status().at("evidence_age_s");
+        return desk.status().at("caught_up") == true && !age.is_null() &&
+               age.get<double>() < passed.count() && desk.records().is_whole;
+    };
+    return desk.wait_until(has_them, output);
+}
+
 ExitCode update_register(const RevokeOptions& options, Output& output) {
-    const OrderDesk desk{options.desk};
+    const auto began = std::chrono::steady_clock::now();
+    OrderDesk desk{options.desk};
+    const bool is_fresh = desk.status().at("caught_up") == true && await_records(began, desk, output);
     const RegisterLock lock{options.desk.folder};
     Register known = lock.read();
     const MeshRecords records = desk.records();
@@ -188,9 +219,17 @@ ExitCode update_register(const RevokeOptions& options, Output& output) {
     known.history.confirmed = std::min(known.history.confirmed, count);
     recall_key(key, known.authority, known.history);
     lock.write(known);
+    if (!is_fresh) {
+        throw CommandFailure(
+            ExitCode::undecided,
+            fmt::format(
+                "The register has what this node knows, but MAY LACK later orders, since the node has had no "
+                "fresh word from the mesh.{}\nRun this again with a longer --timeout, or at another node",
+                words));
+    }
     // A new console may have brought it more.
     known.history.confirmed = count;
-    output.result({{"orders", known.history.confirmed}, {"revoked", known.history.revoked}},
+    output.result({{"orders", known.history.confirmed}, {"revoked", revoked_ids(known.history)}},
                   describe_update(known.history) + words);
     return ExitCode::ok;
 }
@@ -241,18 +280,31 @@ void await_whole_log(OrderDesk& desk, Output& output) {
     }
 }
 
-// Until the console has every record that the mesh had at `since`. Its `caught_up` speaks only of its start,
-// and a cut takes a while to show as a pause. False if time runs out.
-bool await_records(std::chrono::steady_clock::time_point since, OrderDesk& desk, Output& output) {
-    auto asked = since;  // the next status is no older
-    const auto has_them = [&] {
-        const std::chrono::duration<double> passed =
-            std::exchange(asked, std::chrono::steady_clock::now()) - since;
-        const nlohmann::json& age = desk.status().at("evidence_age_s");
-        return desk.status().at("caught_up") == true && !age.is_null() &&
-               age.get<double>() < passed.count() && desk.records().is_whole;
-    };
-    return desk.wait_until(has_them, output);
+// Sees the history's orders through, and its key. False if time runs out, and `obstacle` may then say why.
+bool carry_out(const RevokeOptions& options, OrderDesk& desk, AdminHistory& history, std::string& obstacle,
+               Output& output) {
+    if (!desk.see_through(history, false, output)) {
+        return false;
+    }
+    if (desk.uses_newest_key(history)) {
+        return true;
+    }
+    obstacle = prepare_key(options, desk, output);
+    return obstacle.empty() && desk.see_through(history, true, output);
+}
+
+void confirm(const AdminHistory& carried_out, const RegisterLock& lock) {
+    if (Register known = lock.read(); known.history.orders == carried_out.orders) {
+        confirm_orders(known.history);
+        lock.write(known);
+    }
+}
+
+void forget_begun(const AdminHistory& carried_out, const std::filesystem::path& folder) {
+    if (const UnfinishedNote unfinished{folder, "revoke"};
+        has_order(carried_out, unfinished.read().value("order", ""))) {
+        unfinished.remove();
+    }
 }
 
 ExitCode revoke(const RevokeOptions& options, Output& output) {
@@ -275,17 +327,7 @@ ExitCode revoke(const RevokeOptions& options, Output& output) {
                                 listed(std::vector<NodeId>{others.begin(), others.end()})));
     }
     std::string obstacle;
-    const auto carry_out = [&] {
-        if (!desk.see_through(history, false, output)) {
-            return false;
-        }
-        if (desk.uses_newest_key(history)) {
-            return true;
-        }
-        obstacle = prepare_key(options, desk, output);
-        return obstacle.empty() && desk.see_through(history, true, output);
-    };
-    bool is_through = carry_out();
+    bool is_through = carry_out(options, desk, history, obstacle, output);
     // Only the mesh's records tell who has been replaced, and this console may have lacked some.
     if (is_through && nodes.empty()) {
         if (!await_records(began, desk, output)) {
@@ -295,27 +337,25 @@ ExitCode revoke(const RevokeOptions& options, Output& output) {
         }
         at_signing = sign(options, desk, nodes);
         history = at_signing.history;
-        is_through = carry_out();
+        is_through = carry_out(options, desk, history, obstacle, output);
     }
     // Nobody can tell whether these are named for the old unit's sake, or the new one's.
     std::vector<NodeId> reissued = nodes;
     std::erase_if(reissued, [&](NodeId node) { return at_signing.history.revoked.contains(node); });
-    // Nor whether a console with a spare is in use, or stolen.
+    // Nor whether a unit with a spare is in use, or stolen.
     const std::vector<NodeId> still_in = nodes.empty() && !options.new_key
-                                             ? consoles_with_spares(desk.records(), at_signing)
+                                             ? units_with_spares(desk.records(), at_signing)
                                              : std::vector<NodeId>{};
     const bool done = is_through && reissued.empty() && still_in.empty();
 
     const RegisterLock lock{options.desk.folder};
-    Register known = lock.read();
-    if (is_through && known.history.orders == history.orders) {
-        confirm_orders(known.history);
-        lock.write(known);
+    if (is_through) {
+        confirm(history, lock);
     }
     const std::string doubt = reissued.empty() ? describe_still_in(still_in) : describe_reissued(reissued);
     const std::string words = done ? describe_done(options, history) : doubt;
     output.result({{"done", done},
-                   {"revoked", history.revoked},
+                   {"revoked", revoked_ids(history)},
                    {"orders", history.orders.size()},
                    {"orders_in_force", desk.status().at("orders").at("count")},
                    {"key", desk.status().at("orders").at("key")}},
@@ -323,14 +363,24 @@ ExitCode revoke(const RevokeOptions& options, Output& output) {
     if (!is_through) {
         return ExitCode::undecided;
     }
-    if (const UnfinishedNote unfinished{options.desk.folder, "revoke"};
-        has_order(history, unfinished.read().value("order", ""))) {
-        unfinished.remove();
-    }
+    forget_begun(history, options.desk.folder);
     return done ? ExitCode::ok : ExitCode::negative;
 }
 
 }  // namespace
+
+std::string shut_out_former_units(const OrderDeskOptions& options, OrderDesk& desk, Output& output) {
+    const RevokeOptions of_nobody{.desk = options};
+    AdminHistory history = sign(of_nobody, desk, {}).history;
+    std::string obstacle;
+    if (!carry_out(of_nobody, desk, history, obstacle, output)) {
+        return obstacle.empty() ? "That needs a longer --timeout." : obstacle;
+    }
+    const RegisterLock lock{options.folder};
+    confirm(history, lock);
+    forget_begun(history, options.folder);
+    return {};
+}
 
 void add_revoke_command(Command program) {
     Command command = program.subcommand(

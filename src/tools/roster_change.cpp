@@ -8,23 +8,13 @@
 namespace emberline {
 namespace {
 
-OrderDesk reach_console(const OrderDeskOptions& options) {
-    try {
-        return OrderDesk{options};
-    } catch (const CommandFailure& failure) {
-        throw CommandFailure(failure.code(), fmt::format("changes to the roster go through the log, so they "
-                                                         "need a running console, by --data or --url: {}",
-                                                         failure.what()));
-    }
-}
-
 AdminHistory sign(const OrderDeskOptions& options, const OrderDesk& desk, const MeshRecords& records,
                   const Roster& roster, bool renames, const std::vector<NodeId>& retire) {
     const RegisterLock lock{options.folder};
     Register known = lock.read();
     desk.inform(known, records);
     // Orders count in sequence.
-    if (const auto open = voided_after(known.history, static_cast<AdminNumber>(records.orders.size()));
+    if (const auto open = revoked_after(known.history, static_cast<AdminNumber>(records.orders.size()));
         !open.empty()) {
         throw InputError(fmt::format(
             "the mesh lacks this register's order against {}: first see that through, by `revoke` with no id",
@@ -39,15 +29,24 @@ AdminHistory sign(const OrderDeskOptions& options, const OrderDesk& desk, const 
 }
 
 // An order to go on may have given them up, and a unit that is dead by now cannot send its own again.
-bool restore_enrolments(OrderDesk& desk, Output& output) {
-    const auto has_all = [&desk] {
-        const std::vector<Bytes> lost = lost_enrolments(desk.records(), desk.known());
+bool restore_enrolments(OrderDesk& desk, const Register& known, Output& output) {
+    const auto has_all = [&] {
+        const std::vector<Bytes> lost = lost_enrolments(desk.records(), known);
         if (desk.status().at("orders").at("carrying") == false) {
             std::ranges::for_each(lost, [&](const Bytes& record) { desk.hand_over(record); });
         }
         return lost.empty();
     };
     return desk.wait_until(has_all, output);
+}
+
+MeshRecords update_register(const OrderDeskOptions& options, const OrderDesk& desk) {
+    const RegisterLock lock{options.folder};
+    MeshRecords records = desk.records();
+    Register known = lock.read();
+    desk.inform(known, records);
+    lock.write(known);
+    return records;
 }
 
 RosterChanged changes_after(std::size_t orders, const MeshRecords& records) {
@@ -74,9 +73,18 @@ RosterChanged changes_after(std::size_t orders, const MeshRecords& records) {
 
 }  // namespace
 
-RosterChanged change_roster(const OrderDeskOptions& options, const Roster& roster, bool renames,
-                            const std::vector<NodeId>& retire, Output& output) {
-    OrderDesk desk = reach_console(options);
+OrderDesk reach_console(const OrderDeskOptions& options) {
+    try {
+        return OrderDesk{options};
+    } catch (const CommandFailure& failure) {
+        throw CommandFailure(failure.code(), fmt::format("changes to the roster go through the log, so they "
+                                                         "need a running console, by --data or --url: {}",
+                                                         failure.what()));
+    }
+}
+
+RosterChanged change_roster(const OrderDeskOptions& options, OrderDesk& desk, const Roster& roster,
+                            bool renames, const std::vector<NodeId>& retire, Output& output) {
     desk.require_carrier(retire);
     MeshRecords before;
     const auto knows_roster = [&] {
@@ -94,18 +102,10 @@ RosterChanged change_roster(const OrderDeskOptions& options, const Roster& roste
     if (!desk.see_through(history, false, output)) {
         give_up("The change is signed, but not yet in force.");
     }
-    if (!restore_enrolments(desk, output)) {
+    if (!restore_enrolments(desk, desk.known(), output)) {
         give_up("The mesh lacks units that it once had.");
     }
-    RosterChanged changed;
-    {
-        const RegisterLock lock{options.folder};
-        const MeshRecords after = desk.records();
-        Register known = lock.read();
-        desk.inform(known, after);
-        lock.write(known);
-        changed = changes_after(before.orders.size(), after);
-    }
+    RosterChanged changed = changes_after(before.orders.size(), update_register(options, desk));
     const auto is_retired = [&](NodeId voter) {
         return std::ranges::count(retire, voter) + std::ranges::count(changed.retired, voter) > 0;
     };
@@ -116,6 +116,12 @@ RosterChanged change_roster(const OrderDeskOptions& options, const Roster& roste
         give_up("Leave the retired units on: they vote until most of the other voters answer.");
     }
     return changed;
+}
+
+bool enrol_returning_units(const OrderDeskOptions& options, OrderDesk& desk, Output& output) {
+    const bool has_all = restore_enrolments(desk, read_register(options.folder), output);
+    update_register(options, desk);
+    return has_all;
 }
 
 std::string restore_roster(OrderDesk& desk, Output& output) {
@@ -140,7 +146,8 @@ std::string restore_roster(OrderDesk& desk, Output& output) {
     std::string obstacle;
     try {
         desk.require_carrier({});
-        if (knows && desk.see_through(history, false, output) && restore_enrolments(desk, output)) {
+        if (knows && desk.see_through(history, false, output) &&
+            restore_enrolments(desk, desk.known(), output)) {
             output.note("The changes of the roster that the log lacked are in force again.");
             return {};
         }

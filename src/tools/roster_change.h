@@ -11,10 +11,16 @@ struct RosterChanged {
     std::optional<LogIndex> index;  // of the last record; nothing if none was needed
 };
 
+[[nodiscard]] OrderDesk reach_console(const OrderDeskOptions& options);
+
 // Lists the new units of `roster`, and if `renames`, gives the others its labels. It also sees an earlier
 // run's change through. Throws CommandFailure if time runs out.
-[[nodiscard]] RosterChanged change_roster(const OrderDeskOptions& options, const Roster& roster, bool renames,
+[[nodiscard]] RosterChanged change_roster(const OrderDeskOptions& options, OrderDesk& desk,
+                                          const Roster& roster, bool renames,
                                           const std::vector<NodeId>& retire, Output& output);
+
+// Puts the retired ids that have new bundles back in their zones. False if time runs out.
+[[nodiscard]] bool enrol_returning_units(const OrderDeskOptions& options, OrderDesk& desk, Output& output);
 
 // After an order to go on: sends the register's records that the log lacks, if the desk's node can. Gives
 // what is left for the operator to do, in words, or nothing.

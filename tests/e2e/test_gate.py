@@ -276,7 +276,7 @@ def test_a_swapped_gate_closes_and_the_old_unit_is_commanded_no_more(make_mesh, 
     field = Field(make_mesh(consoles=3, relays=6), cli)
     field.found()
     field.rows[8] = "relay,,south"
-    field.provision(code=4)
+    field.provision("--unawaited", code=4)
     field.switch_on(field.new)
     field.await_enrolment(field.new)
     field.base.send("open", targets="zone:north", wait="delivered")
@@ -343,11 +343,11 @@ def test_a_gate_whose_zone_was_closed_while_it_was_retired_does_not_open(make_me
     eventually(lambda: gate.saved.exists() and json.loads(gate.saved.read_text())["position"] == "open")
     reboot(gate)
     field.change("--retire", field.gate.id)
-    field.gate.log(field.base.send("close", targets="zone:north")["index"])
+    field.other.log(field.base.send("close", targets="zone:north")["index"])
     if comes_back:
         field.gate.kill()
         gate.saved.unlink()
-        field.provision("--replace", field.gate.id)
+        field.change("--replace", field.gate.id)
         field.switch_on(field.gate)
         field.await_enrolment(field.gate)
     assert moves_once_settled(gate) == ["open"]

@@ -99,7 +99,7 @@ def test_renaming_and_retiring(run_killed: Cli, lone_console: LiveNode, cli: Cli
         was_killed = run_killed(step, *words).returncode == -signal.SIGKILL
         cli(*words)
         status = lone_console.status()
-        assert (status["zones"], status["orders"]["count"]) == ([f"zone-{step}"], 2 * step)
+        assert (status["zones"], status["orders"]["count"]) == ([f"zone-{step}"], 3 * step)
         if not was_killed:
             break
     assert step > 5
@@ -151,7 +151,7 @@ def test_starting_a_successor(interrupt: Interrupt, lone_console: LiveNode, tmp_
 def test_revoking(run_killed: Cli, lone_console: LiveNode, cli: Cli, tmp_path: Path) -> None:
     """The mesh remembers, so here each run goes on from where the last was killed."""
     (tmp_path / "roster.csv").write_text(ROSTER)
-    cli("provision", "roster.csv", code=4)
+    cli("provision", "roster.csv", "--unawaited", code=4)
     words = ("revoke", 2, "--data", lone_console.data, "--timeout", PATIENCE_S)
     answer = next(run.stdout for step in itertools.count(1) if (run := run_killed(step, *words)).stdout)
     assert json.loads(answer) == {"done": True, "revoked": [2], "orders": 1, "orders_in_force": 1, "key": 1}
@@ -160,7 +160,7 @@ def test_revoking(run_killed: Cli, lone_console: LiveNode, cli: Cli, tmp_path: P
 def test_updating_a_register(run_killed: Cli, lone_console: LiveNode, cli: Cli, tmp_path: Path) -> None:
     register, words = tmp_path / "bundles/mesh.json", ("revoke", "--update-register", "--data", lone_console.data)
     (tmp_path / "roster.csv").write_text(ROSTER)
-    cli("provision", "roster.csv", code=4)
+    cli("provision", "roster.csv", "--unawaited", code=4)
     backup = register.read_text()
     cli("revoke", 2, "--data", lone_console.data, "--timeout", PATIENCE_S)
     current = read(register)

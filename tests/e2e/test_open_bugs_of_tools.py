@@ -67,48 +67,6 @@ def test_sign_off_does_not_go_ahead_while_it_cannot_tell_its_subjects(mesh, run)
     promise(not console.status()["signing_off"])
 
 
-def test_a_roster_without_zones_keeps_a_relays_kind(lone_console, provision):
-    assert provision("id,role,kind,zone\n2,relay,relay,north\n", lone_console).returncode == 0
-    assert provision("id,role,kind,name\n2,relay,relay,mast\n", lone_console).returncode == 0
-    promise(lone_console.call("GET", "/v1/roster").lines[1]["kind"] == "relay")
-
-
-@pytest.mark.parametrize("rows", ["2,relay,a,Level -1,\n3,relay,b,Level 1,\n", "2,relay,Gate 2, west,north,\n"])
-def test_a_roster_that_reads_two_ways_is_refused(lone_console, provision, rows):
-    promise(provision("id,role,name,zone,notes\n" + rows, lone_console).returncode == 2)
-
-
-def test_a_retired_id_that_is_replaced_at_a_console_is_awaited_in_its_zone(lone_console, provision):
-    roster = "id,role,zone\n2,relay,north\n3,relay,north\n"
-    assert provision(roster, lone_console).returncode == 0
-    assert provision(roster, lone_console, "--retire", 2).returncode == 0
-    code = provision(roster, lone_console, "--replace", 2).returncode
-    promise(code != 0 or len(lone_console.send("close", targets="zone:north", wait="accepted")["receipts"]) == 2)
-
-
-def test_revoke_warns_of_a_relay_whose_replacement_has_not_been_heard(mesh, cli, run):
-    cli("provision", "nodes.csv", "--replace", mesh.relays[-1].id)
-    promise("STILL IN" in run("revoke", "--data", mesh.consoles[0].data).stdout)
-
-
-def test_a_cut_off_console_does_not_call_the_register_complete(mesh, run):
-    console = mesh.consoles[0]
-    eventually(lambda: console.status()["caught_up"])
-    for node in mesh.nodes[1:]:
-        node.stop()
-    eventually(lambda: console.status()["evidence_age_s"] > 60)
-    promise(run("revoke", "--update-register", "--data", console.data, "--timeout", 1).returncode != 0)
-
-
-def test_revoke_refuses_a_name_that_an_unfinished_rename_moves(mesh, provision, run):
-    console = mesh.consoles[0]
-    assert provision("id,role,name\n3,relay,east\n4,relay,west\n", console).returncode == 0
-    for node in mesh.nodes[1:]:
-        node.stop()
-    assert "not yet in force" in provision("id,role,name\n3,relay,west\n4,relay,east\n", console, "--timeout", 1).stderr
-    promise(run("revoke", "east", "--data", console.data, "--timeout", 1).returncode == 2)
-
-
 def test_install_doubts_a_used_bundle_whose_data_folder_is_elsewhere(mesh, cli, run):
     console, relay = mesh.consoles[0], mesh.relays[0]
     relay.log(console.send("heard")["index"])

@@ -83,7 +83,7 @@ class Incident:
         if self.spares:
             node = self.spares.pop(self.chance.randrange(len(self.spares)))
             self.rows[node] = self.new_row(node)
-            self.provision(code=4)  # its zone awaits it only once it is on
+            self.provision("--unawaited", code=4)  # its zone awaits it only once it is on
 
     def rename(self) -> None:
         for node in self.chance.sample(self.running, 2):

@@ -156,7 +156,7 @@ def test_an_old_register_revokes_nobody_by_name(revoke: Cli, lone_console: LiveN
     register.write_text(backup)
     assert "old copy" in revoke("gate", code=2).stderr
     (tmp_path / "more.csv").write_text("id,role,zone\n4,relay,north\n")
-    cli("provision", "more.csv", code=4)
+    cli("provision", "more.csv", "--unawaited", code=4)
     assert "old copy" in revoke("gate", code=2).stderr
     revoke("--update-register")
     revoke("gate")

@@ -63,7 +63,7 @@ def test_a_zone_awaits_a_unit_that_was_added_with_no_console(mesh: LiveMesh, cli
     split = Split(mesh, cli)
     split.part()
     (mesh.folder / "added.csv").write_text("id,role,zone\n1,console,\n99,relay,north\n")
-    cli("provision", "added.csv", code=4)
+    cli("provision", "added.csv", "--unawaited", code=4)
     split.go_on()
     assert [receipt["target"] for receipt in split.console.send(b"close", targets="zone:north")["receipts"]] == [99]
 

@@ -86,7 +86,7 @@ def has_alarm(node: LiveNode, words: str) -> bool:
 
 def test_added_units_are_commanded_and_give_receipts_at_old_and_new_consoles(field: Field) -> None:
     field.rows |= {3: "console,post,", 8: "gate,new-gate,north"}
-    answer = field.provision(code=PENDING)
+    answer = field.provision("--unawaited", code=PENDING)
     assert (answer["added"], answer["pending"], answer["to_install_again"]) == ([3, 8], [8], [])
     assert reached(field.base, "zone:north") == [4, 5]
     for node in field.new, field.late_console:
@@ -103,7 +103,7 @@ def test_added_units_are_commanded_and_give_receipts_at_old_and_new_consoles(fie
 
 def test_a_zone_is_not_confirmed_without_a_unit_that_is_said_to_be_in_it(field: Field) -> None:
     field.rows |= {8: "gate,,north"}
-    assert field.provision(code=PENDING)["pending"] == [8]
+    assert field.provision("--unawaited", code=PENDING)["pending"] == [8]
     words = field.cli("provision", "roster.csv", code=PENDING).stdout
     assert "NOT YET IN THEIR ZONES" in words and "Added" not in words
     assert field.provision("--replace", 7)["pending"] == [8]
@@ -121,7 +121,7 @@ def test_a_zone_is_not_confirmed_without_a_unit_that_is_said_to_be_in_it(field: 
 def test_added_units_that_never_come_on_are_missed(field: Field, is_added_offline_first: bool) -> None:
     field.rows |= {8: "gate,,north", 9: "relay,,"}
     if is_added_offline_first:
-        field.provision(code=PENDING)
+        field.provision("--unawaited", code=PENDING)
         assert json.loads((field.folder / "1/node.json").read_text())["roster"][-2:] == [8, 9]
     assert field.change()["renamed"] == [8, 9] and field.change("--rename")["index"] is None
     assert [receipt["target"] for receipt in field.base.send("close", targets="zone:north")["receipts"]] == [4, 5, 8]
@@ -164,7 +164,7 @@ def test_a_command_that_waited_while_its_name_moved_reaches_no_wrong_gate(field:
 
 def test_a_replacement_has_the_name_and_the_commands_and_the_old_unit_confirms_nothing(field: Field) -> None:
     field.rows[8] = "relay,,south"
-    field.provision(code=PENDING)
+    field.provision("--unawaited", code=PENDING)
     field.switch_on(field.new)
     field.await_enrolment(field.new)
     reached(field.base, "zone:north", "open")
@@ -207,7 +207,7 @@ def test_a_retired_unit_leaves_its_zone_and_its_name_and_can_come_back(field: Fi
     status = field.gate.status()
     assert status["delivered"] < secret and (status["orders"]["key"], status["orders"]["standing"]) == (0, "retired")
     field.gate.kill()
-    field.provision("--replace", 4)
+    field.change("--replace", 4)
     field.switch_on(field.gate)
     field.await_enrolment(field.gate)
     assert reached(field.base, "zone:north") == [4, 5]
@@ -226,7 +226,7 @@ def test_an_old_register_with_its_old_roster_gives_nobody_a_stale_zone(field: Fi
 
     field.rows = old_rows | {3: "console,,", 9: "gate,,north"}
     assert "old copy" in field.change("--rename", code=2)["error"]
-    field.provision(code=PENDING)
+    field.provision("--unawaited", code=PENDING)
     for node in field.late_console, field.newer:
         field.switch_on(node)
     for node in field.late_console, field.new, field.newer:

@@ -26,7 +26,7 @@ def test_a_retry_to_a_list_is_its_first_try_after_a_unit_has_joined(field: Field
     query = {"targets": "zone:south,7,zone:north,siren", "retry_key": KEY, "wait": "delivered"}
     first = field.base.send(MACED, **query)
     field.rows[8] = "gate,new-gate,north"
-    field.provision(code=PENDING)
+    field.provision("--unawaited", code=PENDING)
     field.switch_on(field.new)
     eventually(lambda: 8 in [row["node"] for row in field.truck.call("GET", "/v1/roster").lines])
     retry = field.truck.send(MACED, **query)
@@ -80,7 +80,7 @@ def test_exports_and_events_keep_the_names_and_places_of_their_time(field: Field
 def test_a_restored_register_puts_a_unit_in_its_zone_that_only_a_bundle_has_listed(field: Field) -> None:
     backup = (field.folder / "mesh.json").read_bytes()
     field.rows |= {3: "console,van,", 8: "gate,new-gate,south"}
-    field.provision(code=PENDING)
+    field.provision("--unawaited", code=PENDING)
     field.switch_on(field.late_console)
     eventually(lambda: field.late_console.status()["source"] and field.late_console.status()["caught_up"])
     (field.folder / "mesh.json").write_bytes(backup)

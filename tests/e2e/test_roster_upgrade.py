@@ -101,7 +101,7 @@ def test_the_upgrade_keeps_every_reading_and_ends_the_disagreement(field: Field,
 
     field.rows[9] = "gate,,north"
     field.new.kill()
-    field.provision("--replace", 8, code=4)
+    field.provision("--replace", 8, "--unawaited", code=4)
     for node in field.new, field.newer:
         field.switch_on(node)
         field.await_enrolment(node)

@@ -143,9 +143,9 @@ TEST(Roster, TheConsolePastTheLimitIsNamed) {
     EXPECT_THAT(reading(content + "999,console\n"), is_refused_with("node 999 is one console too many"));
 }
 
-TEST(Roster, AKindIsAShortWordThatIsNoRole) {
+TEST(Roster, AKindIsAShortWord) {
     const Roster roster = read("id,type\n1,Console\n2,Swing Gate\n3," + std::string(40, 'x') + "\n");
-    EXPECT_EQ(roster.units[0].label.kind, "");
+    EXPECT_EQ(roster.units[0].label.kind, "console");
     EXPECT_EQ(roster.units[1].label.kind, "swing-gate");
     EXPECT_EQ(roster.units[2].label.kind, "");
     EXPECT_EQ(read("id,role,type,kind\n1,console,laptop,Truck\n").units[0].label.kind, "truck");
@@ -174,6 +174,16 @@ TEST(Roster, AZoneThatCouldBeReadInTwoWaysIsRefused) {
     for (const std::string cell :
          {"\"Ridge, North\"", "Zone:north", "north\uff1bsouth", "north\uff0csouth"}) {
         EXPECT_THAT(reading("id,role,zone\n7,relay," + cell), is_refused_with("part zones with a plain ';'"));
+    }
+}
+
+TEST(Roster, AZonesMinusSignIsNeverDropped) {
+    for (const std::string cell : {"Level -1", "-1", "north; -2", "level_-1", "level--1"}) {
+        EXPECT_THAT(reading("id,role,zone\n7,relay," + cell), is_refused_with("minus sign")) << cell;
+    }
+    for (const std::string cell : {"Level 1", "Level-1", "Level - 1"}) {
+        EXPECT_THAT(read("id,role,zone\n7,relay," + cell).units[0].label.zones,
+                    testing::ElementsAre("level-1"));
     }
 }
 

@@ -34,13 +34,13 @@ bool describe_order(const Entry& entry, const Directory& units, TimelineRow& row
             changes.push_back(label_words(*enrolment->label));
         }
     } else if (const auto record = read_order_as<UnitRecord>(entry.payload)) {
-        for (const NodeId id : record->voided) {
-            ids.insert(id);
-            changes.push_back(fmt::format("node {} is revoked", fmt::underlying(id)));
-        }
         for (const auto& [id, generation] : record->retired) {
+            ids.insert(id);
+            changes.push_back(fmt::format("node {} is retired", fmt::underlying(id)));
+        }
+        for (const NodeId id : record->voided) {
             if (ids.insert(id).second) {
-                changes.push_back(fmt::format("node {} is retired", fmt::underlying(id)));
+                changes.push_back(fmt::format("node {} is revoked", fmt::underlying(id)));
             }
         }
         for (const auto& [id, key] : record->consoles) {

@@ -216,7 +216,7 @@ void order_amendments(const RosterLog& roster, const LabelChange& change, const 
                       std::back_inserter(history.orders));
 }
 
-void order_retirement(std::span<const NodeId> ids, AdminSalt salt, const Authority& authority,
+void order_retirement(std::span<const NodeId> ids, AdminSalt salt, Authority& authority,
                       const std::map<NodeId, Role>& roles, AdminHistory& history, const Directory& names) {
     constexpr std::size_t retired_max = 100;
     note_first_consoles(authority, roles, history);
@@ -226,6 +226,7 @@ void order_retirement(std::span<const NodeId> ids, AdminSalt salt, const Authori
             const NodeId id = ids.front();
             const auto latest = authority.incarnations.find(id);
             UnitRecord longer = order;
+            longer.voided.push_back(id);
             longer.retired[id] = latest == authority.incarnations.end() ? 0 : latest->second.generation;
             if (const std::string name = names.label_of(id).name;
                 !name.empty() && name.size() <= unit_name_bytes_max) {
@@ -238,6 +239,10 @@ void order_retirement(std::span<const NodeId> ids, AdminSalt salt, const Authori
         }
         history.orders.push_back(sign_admin_record(authority.signing_key(), order));
         note_retirements(order, history);
+        for (const NodeId id : order.voided) {
+            history.revoked.insert(id);
+            draw_next_keys(authority, id, salt);
+        }
     }
 }
 
@@ -307,12 +312,22 @@ std::set<NodeId> voided_after(const AdminHistory& history, AdminNumber count) {
     return nodes;
 }
 
+std::set<NodeId> revoked_after(const AdminHistory& history, AdminNumber count) {
+    std::set<NodeId> nodes;
+    for (const Bytes& bytes : history.orders | std::views::drop(count)) {
+        if (const UnitRecord order = read_order_as<UnitRecord>(bytes).value(); order.retired.empty()) {
+            nodes.insert(order.voided.begin(), order.voided.end());
+        }
+    }
+    return nodes;
+}
+
 void restore_orders(std::vector<Bytes> orders, KeyNumber key_in_use, Authority& authority,
                     std::map<NodeId, Role>& roles, AdminHistory& history, AdminSalt salt) {
     note_first_consoles(authority, roles, history);
     const auto shared =
         static_cast<AdminNumber>(std::ranges::mismatch(orders, history.orders).in1 - orders.begin());
-    const std::set<NodeId> untaken = voided_after(history, shared);
+    const std::set<NodeId> untaken = revoked_after(history, shared);
     AdminHistory restored{.first_consoles = history.first_consoles,
                           .confirmed = static_cast<AdminNumber>(orders.size()),
                           .strangers = history.strangers,

@@ -16,7 +16,7 @@ struct AdminHistory {
     AdminNumber confirmed = 0;                   // so many are known to have taken effect
     MeshKeys keys;                               // made by orders: the last confirmed one, and any later
     std::vector<Bytes> pages;                    // of the newest key, until it is confirmed
-    std::set<NodeId> revoked;                    // and not given a new bundle since
+    std::set<NodeId> revoked;                    // or retired, and not given a new bundle since
     std::set<NodeId> strangers;  // the mesh has them and the register had not, and they get every key too
     std::map<NodeId, Bytes> enrolments;  // signed, of each id's latest incarnation
     std::map<NodeId, UnitGeneration>
@@ -53,9 +53,10 @@ void note_enrolment(const Bytes& signed_enrolment, Authority& authority, std::ma
 // Signs the orders that take `roster`, which has all of the history's, to those labels.
 void order_amendments(const RosterLog& roster, const LabelChange& change, const Authority& authority,
                       const std::map<NodeId, Role>& roles, AdminHistory& history);
-// Signs the orders that take these ids off the roster, with all their spares. The mesh's key stays.
+// Signs the orders that take these ids off the roster, and void their bundles, even spares that only another
+// copy of the register knows. The mesh's next key leaves them out.
 // They state each one's name in `names`, so that relays can tell whether another unit gets it later.
-void order_retirement(std::span<const NodeId> ids, AdminSalt salt, const Authority& authority,
+void order_retirement(std::span<const NodeId> ids, AdminSalt salt, Authority& authority,
                       const std::map<NodeId, Role>& roles, AdminHistory& history,
                       const Directory& names = {});
 // The orders and pages that are not confirmed, in the order in which to send them.
@@ -73,6 +74,8 @@ void restore_orders(std::vector<Bytes> orders, KeyNumber key_in_use, Authority& 
                     std::map<NodeId, Role>& roles, AdminHistory& history, AdminSalt salt = 0);
 // By the orders after the first `count`.
 [[nodiscard]] std::set<NodeId> voided_after(const AdminHistory& history, AdminNumber count);
+// The same, but for those that only a retirement has voided.
+[[nodiscard]] std::set<NodeId> revoked_after(const AdminHistory& history, AdminNumber count);
 // Brings a new bundle, which has the mesh's first key and its credentials, up to the history.
 void apply_history(const AdminHistory& history, NodeConfig& config);
 

@@ -67,9 +67,11 @@ bool RosterLog::apply(LogIndex index, const UnitRecord& record) {
                         .signs_first = old.own_since > 0 && record.salt});
     }
     for (const auto& [id, generation] : record.retired) {
-        if (const Holder old = holder(id); generation >= old.incarnation.generation) {
+        // One of release 3.0.0 voids nothing, and spares a unit that its register did not know.
+        if (const Holder old = holder(id);
+            old.own_since == record.number || generation >= old.incarnation.generation) {
             histories_[id].changes.push_back({record.number, index});
-            set_holder(id, {.incarnation = {generation},
+            set_holder(id, {.incarnation = {std::max(generation, old.incarnation.generation)},
                             .is_retired = true,
                             .since = index,
                             .own_since = old.own_since});
@@ -221,7 +223,10 @@ Standing RosterLog::standing_of(const NodeConfig& config, LogIndex index) const 
     const Holder present = holder(config.id, index);
     const UnitGeneration own = config.incarnation.generation;
     if (present.own_since > config.orders.count) {
-        return Standing::revoked;
+        const bool is_by_retirement =
+            std::ranges::any_of(history_of(config.id).changes,
+                                [&](const Change& change) { return change.number == present.own_since; });
+        return is_by_retirement ? Standing::retired : Standing::revoked;
     }
     if (present.own_since < config.orders.own_since || present.incarnation.generation < own) {
         return Standing::awaited;

@@ -258,7 +258,8 @@ TEST(RosterMeaning, ARetirementTellsRelaysWhichNameMayPassOn) {
             {ids.emplace_back(NodeId{id}), std::to_string(id) + std::string(unit_name_bytes_max - 2, 'g')});
     }
     AdminHistory history;
-    order_retirement(ids, 1, Authority{}, {}, history, names);
+    Authority office;
+    order_retirement(ids, 1, office, {}, history, names);
     ASSERT_GT(history.orders.size(), 1U);
     RosterLog relay{FoundingRoster{.only_of = gates[0]}};
     RosterLog console{FoundingRoster{names}};
