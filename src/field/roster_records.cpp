@@ -168,7 +168,8 @@ void order_labels(const Roster& roster, bool renames, const MeshRecords& records
     const bool bundles_disagree =
         std::max(records.founding_revision, known.mesh.config.directory.revision) > 0;
     LabelChange change{.restates = renames && bundles_disagree && !coming.restated_at(),
-                       .salt = fresh_number()};
+                       .salt = fresh_number(),
+                       .bundles_disagree = bundles_disagree};
     std::set<NodeId> ids = all_ids(known);
     std::vector<NodeId> fixed(renames ? ids.end() : ids.begin(), ids.end());
     // A stranger may be known from a console's bundle alone, and then has no label to keep.

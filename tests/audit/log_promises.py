@@ -169,15 +169,6 @@ def changed_zone(history: History, entry: Event) -> bool:
     )
 
 
-def may_follow_urgent(history: History, entry: Event) -> bool:
-    """Whether an urgent command to another zone passed it, and a change unknown to its console relabelled a member."""
-    return bool(entry["zone"] and entry.get("passed_by")) and any(
-        set(history.members(entry)) & ({*before["front"]} ^ {*after["front"]} | {before["point"]} ^ {after["point"]})
-        for before, after in pairwise(history.rosters)
-        if after["number"] > entry.get("roster_number", 0) and after["index"] < entry["index"]
-    )
-
-
 def verdicts_follow_the_log(history: History) -> Findings:
     last_named: dict[int | str, int] = {}
     revoked_from, thief = history.revoked_from(), history.settings.stolen_console()
@@ -186,7 +177,7 @@ def verdicts_follow_the_log(history: History) -> Findings:
         overridden = since is not None and any(last_named.get(one, 0) > since for one in subject or entry["targets"])
         due = "overridden" if overridden or lost_its_name(history, entry) else "applies"
         is_in_doubt = since is not None and not subject and changed_zone(history, entry)
-        if entry["verdict"] == "overridden" and (is_in_doubt or may_follow_urgent(history, entry)):
+        if entry["verdict"] == "overridden" and is_in_doubt:
             due = "overridden"
         if not entry["is_order"] and not (entry["console"] == thief and index > revoked_from):
             if since is not None or entry["verdict"] != due:

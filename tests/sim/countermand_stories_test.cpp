@@ -178,6 +178,15 @@ TEST_F(PassedCommandStory, OrOnceTheUrgentOnesTargetHasTakenTheNameThatItGives) 
     expect_retry_to_read(Verdict::overridden);
 }
 
+TEST_F(PassedCommandStory, ItAppliesThoughItsZoneHasGainedAUnitThatTheUrgentOneNeverReached) {
+    address_zone(open, "north");
+    address_zone(close, "south");
+    cut_off_and_submit(open);
+    heal_after_restart_of({});
+    relabel({{node(3), "renamed", {"north"}}, {node(6), "", {"north"}}});
+    expect_retry_to_read(Verdict::applies);
+}
+
 TEST_F(PassedCommandStory, ItAppliesAfterAChangeThatLeavesThemApart) {
     address_zone(close, "north");
     pass_during({{gate, "west-gate", {"south"}}, {node(5), "", {"north"}}});

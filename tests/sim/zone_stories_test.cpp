@@ -263,6 +263,15 @@ TEST_F(ZoneStory, NorAtAUnitThatHadTheUrgentCommandAndThenMovesToTheOlderOnesZon
     EXPECT_THAT(binding(gate), ElementsAre(1));
 }
 
+TEST_F(ZoneStory, ButAChangeOfUnitsThatTheUrgentCommandNeverReachedOverridesNothing) {
+    const Mesh::Label close = queue({.if_quiet_since = 2, .zone = "north", .subject = "drill"});
+    queue({.urgent = true, .zone = "south"});
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.delivered_count(gate) == 1; }, 3s));
+    relabel({{node(3), "renamed", {"north"}}, {node(6), "", {"north"}}});
+    EXPECT_EQ(settle(close).progress.verdict, Verdict::applies);
+    EXPECT_THAT(binding(node(6)), ElementsAre(3));
+}
+
 TEST_F(StaleConsoleStory, AConditionThatMissedItsTargetsNewZoneFails) {
     relabel({{gate, "spare", {"north"}}});
     send({.zone = "north"}, other_console);

@@ -22,6 +22,9 @@ constexpr std::uint64_t roster_kind = 6;
 constexpr std::uint64_t enrolment_kind = 7;
 constexpr std::uint64_t grouped_page_kind = 8;
 constexpr std::uint64_t late_signature_kind = 9;
+constexpr std::uint64_t founding_zones_kind = 10;
+constexpr unsigned code_bits = std::numeric_limits<NameCode>::digits;
+constexpr std::size_t founding_zones_max = 2 * zones_per_unit_max;  // each may have a former spelling
 constexpr unsigned salt_bits = std::numeric_limits<AdminSalt>::digits;
 
 template <std::size_t size>
@@ -75,6 +78,28 @@ UnitGeneration read_generation(BitReader& in) {
     return static_cast<UnitGeneration>(in.number_up_to(~UnitGeneration{0}));
 }
 
+bool states_founding_zones(const UnitRecord& record) {
+    return std::ranges::any_of(record.amended,
+                               [](const Amendment& one) { return one.founding_zones.has_value(); });
+}
+
+void write_founding_zones(BitWriter& out, const std::optional<std::vector<NameCode>>& zones) {
+    out.number(zones ? zones->size() + 1 : 0);
+    for (const NameCode zone : zones.value_or(std::vector<NameCode>{})) {
+        out.bits(zone, code_bits);
+    }
+}
+
+std::optional<std::vector<NameCode>> read_founding_zones(BitReader& in) {
+    const std::uint64_t count = in.number_up_to(founding_zones_max + 1);
+    if (count == 0) {
+        return std::nullopt;
+    }
+    std::vector<NameCode> zones(count - 1);
+    std::ranges::generate(zones, [&] { return static_cast<NameCode>(in.bits(code_bits)); });
+    return zones;
+}
+
 void write_roster_fields(BitWriter& out, const UnitRecord& record) {
     out.flag(record.continues);
     out.flag(record.restates);
@@ -84,14 +109,17 @@ void write_roster_fields(BitWriter& out, const UnitRecord& record) {
         out.number(generation);
     }
     out.number(record.amended.size());
-    for (const auto& [label, loses_name] : record.amended) {
+    for (const auto& [label, loses_name, founding_zones] : record.amended) {
         write_node(out, label.id);
         out.flag(loses_name);
         write_label(out, label);
+        if (states_founding_zones(record)) {
+            write_founding_zones(out, founding_zones);
+        }
     }
 }
 
-void read_roster_fields(BitReader& in, UnitRecord& record) {
+void read_roster_fields(BitReader& in, std::uint64_t kind, UnitRecord& record) {
     record.continues = in.flag();
     record.restates = in.flag();
     for (std::uint64_t left = in.number_up_to(order_voided_max); left > 0; --left) {
@@ -103,6 +131,9 @@ void read_roster_fields(BitReader& in, UnitRecord& record) {
         const NodeId node = read_node(in);
         amendment.loses_name = in.flag();
         amendment.label = read_label(in, node);
+        if (kind == founding_zones_kind) {
+            amendment.founding_zones = read_founding_zones(in);
+        }
     }
 }
 
@@ -111,7 +142,8 @@ void write_fields(BitWriter& out, const UnitRecord& order) {
         !order.retired.empty() || !order.amended.empty() || order.continues || order.restates;
     require(order.salt || !is_of_roster, "a change to the roster has a salt");
     const std::uint64_t plain_kind = order.salt ? salted_kind : unsalted_kind;
-    out.number(is_of_roster ? roster_kind : plain_kind);
+    const std::uint64_t kind_of_roster = states_founding_zones(order) ? founding_zones_kind : roster_kind;
+    out.number(is_of_roster ? kind_of_roster : plain_kind);
     out.number(order.number - 1);
     out.raw(order.previous);
     write_nodes(out, order.voided);
@@ -132,8 +164,8 @@ UnitRecord read_unit_order(BitReader& in, std::uint64_t kind) {
     if (kind != unsalted_kind) {
         order.salt = in.bits(salt_bits);
     }
-    if (kind == roster_kind) {
-        read_roster_fields(in, order);
+    if (kind == roster_kind || kind == founding_zones_kind) {
+        read_roster_fields(in, kind, order);
     }
     return order;
 }
@@ -272,6 +304,7 @@ std::optional<AdminRecord> read_order(ByteView signed_order) {
         case unsalted_kind:
         case salted_kind:
         case roster_kind:
+        case founding_zones_kind:
             order = read_unit_order(in, kind);
             break;
         case page_kind:

@@ -8,6 +8,7 @@
 #include "core/port/directory.h"
 #include "core/port/mesh_keys.h"
 #include "core/replica/order/go_on_record.h"
+#include "core/service/command/entry.h"
 
 namespace emberline {
 
@@ -23,6 +24,9 @@ inline constexpr std::size_t key_pages_max = 65535 / page_wraps_max + 1;
 struct Amendment {
     UnitLabel label;
     bool loses_name = false;  // a relay cannot tell, since it lacks the founding roster
+    // Likewise, so it tells them the id's zones in that. Nothing if bundles disagree, or release 3.0.0 signed
+    // it.
+    std::optional<std::vector<NameCode>> founding_zones;
     bool operator==(const Amendment&) const = default;
 };
 

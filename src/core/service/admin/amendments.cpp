@@ -24,8 +24,9 @@ std::vector<Bytes> sign_amendments(const RosterLog& roster, const LabelChange& c
     UnitRecord record = record_after(previous, change);
     for (const UnitLabel& wanted : change.labels) {
         const UnitLabel old = roster.directory().label_of(wanted.id);
-        const Amendment amendment{as_recorded(wanted),
-                                  !old.name.empty() && plain_name(old.name) != plain_name(wanted.name)};
+        const Amendment amendment{
+            as_recorded(wanted), !old.name.empty() && plain_name(old.name) != plain_name(wanted.name),
+            change.restates || change.bundles_disagree ? std::nullopt : roster.founding_zones(wanted.id)};
         if (!change.restates && !change.unlisted.contains(wanted.id) && amendment.label == as_recorded(old) &&
             !roster.is_being_amended(wanted.id)) {
             continue;

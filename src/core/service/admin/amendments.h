@@ -10,6 +10,7 @@ struct LabelChange {
     bool restates = false;          // all of them travel, changed or not, and replace the founding roster
     AdminSalt salt = 0;             // fresh for each change
     std::set<NodeId> unlisted;      // these travel even with no label, which puts them on the roster
+    bool bundles_disagree = false;  // on the founding roster
 };
 
 // The records that take a whole roster there, all at the index of the last; none if it is there already.

@@ -105,10 +105,14 @@ bool NodeRoster::overrides(const Entry& entry) const {
     };
     const auto has_passed = [&](NameCode zone) { return std::ranges::count(entry.passed_by, zone) > 0; };
     const auto is_unwatched = [&](NameCode zone) { return std::ranges::count(entry.quiet_zones, zone) == 0; };
-    // A new member of its zone may have had the urgent command through a founding zone, which relays lack.
+    // A new member of its zone may have had the urgent command through a founding zone. Unless a record has
+    // stated those, relays lack them, and all nodes assume the worst.
     const auto may_follow_urgent = [&](NodeId unit) {
-        return was_in(unit, roster.index_of(entry.roster_number), has_passed) ||
-               (entry.zone && roster.was_amended(unit, entry.roster_number, entry.index));
+        const LogIndex seen = std::min(roster.index_of(entry.roster_number), entry.index - 1);
+        const auto founding = roster.stated_founding_zones(unit, seen + 1, entry.index);
+        return was_in(unit, seen, has_passed) ||
+               (entry.zone && roster.was_amended(unit, entry.roster_number, entry.index) &&
+                (!founding || std::ranges::any_of(*founding, has_passed)));
     };
     const auto has_lost_name = [&](NodeId unit) {
         return roster.has_lost_name(unit, entry.roster_number, entry.index) ||
@@ -131,7 +135,7 @@ bool NodeRoster::has_stale_name(const Entry& entry) const {
 }
 
 // Relays lack the others' founding zones. Those gave the two no common target, so they matter only where the
-// later entry alone goes by a record. Then any unit may have had the earlier one.
+// later entry alone goes by a record. Unless that states them, any unit may have had the earlier one.
 std::optional<bool> NodeRoster::may_share_a_target(const Entry& earlier, const Entry& later) const {
     if (watch_.may_lack_some()) {
         return std::nullopt;
@@ -143,7 +147,10 @@ std::optional<bool> NodeRoster::may_share_a_target(const Entry& earlier, const E
             return false;
         }
         if (earlier.zone && earlier.index <= recorded_after) {
-            return later.zone || later.by_name;
+            const auto founding = roster.stated_founding_zones(unit, earlier.index, later.index);
+            return (later.zone || later.by_name) &&
+                   (!founding || (std::ranges::count(*founding, code_of(earlier.zone->name)) > 0 &&
+                                  !is_left_out(earlier, unit)));
         }
         return is_target(earlier, unit);
     };

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "core/base/short_text.h"
+#include "core/service/command/address.h"
 
 namespace emberline {
 
@@ -32,6 +33,8 @@ RosterLog::RosterLog(FoundingRoster founding)
             former_labels_.until.try_emplace({unit.id, founding.inherited}, UnitLabel{unit.id});
         }
         histories_[unit.id].is_listed = true;
+        std::ranges::transform(zone_spellings(unit), std::back_inserter(histories_[unit.id].founding_zones),
+                               code_of);
         renew_spells(has_former ? founding.inherited : 0, unit.id);
     }
     for (ZoneSpell& spell : founding.former.spells) {
@@ -95,6 +98,11 @@ bool RosterLog::apply(LogIndex index, const UnitRecord& record) {
 void RosterLog::end_change(LogIndex index, const UnitRecord& last) {
     number_ = last.number;
     for (Amendment& amendment : std::exchange(unfinished_, {})) {
+        if (UnitHistory& history = histories_[amendment.label.id];
+            amendment.founding_zones && index < history.stated_at) {
+            history.stated_zones = std::move(*amendment.founding_zones);
+            history.stated_at = index;
+        }
         if (amendment.loses_name) {
             histories_[amendment.label.id].names_lost.push_back({number_, index});
         }
@@ -304,6 +312,20 @@ std::vector<std::string> RosterLog::zones_within(NodeId id, LogIndex first, LogI
         }
     }
     return {zones.begin(), zones.end()};
+}
+
+std::optional<std::vector<NameCode>> RosterLog::founding_zones(NodeId id) const {
+    const bool is_known = only_of_.value_or(id) == id && founding_known_after_ < end_of_log;
+    return is_known ? std::optional{history_of(id).founding_zones} : std::nullopt;
+}
+
+std::optional<std::vector<NameCode>> RosterLog::stated_founding_zones(NodeId id, LogIndex at,
+                                                                      LogIndex by) const {
+    if (history_of(id).stated_at >= by) {
+        return std::nullopt;
+    }
+    const bool has_left = at > zones_recorded_after(id) || holder(id, at).is_retired;
+    return has_left ? std::vector<NameCode>{} : history_of(id).stated_zones;
 }
 
 LogIndex RosterLog::zones_recorded_after(NodeId id) const {

@@ -83,6 +83,13 @@ public:
     [[nodiscard]] std::vector<std::string> zones(NodeId id, LogIndex first, LogIndex last) const;
     // Only those of them that a record gave it, which every node knows.
     [[nodiscard]] std::vector<std::string> recorded_zones(NodeId id, LogIndex first, LogIndex last) const;
+    // Nothing if this bundle does not say. No verdict may rest on it, since a relay's says less than a
+    // console's.
+    [[nodiscard]] std::optional<std::vector<NameCode>> founding_zones(NodeId id) const;
+    // Those that it was still in at index `at`. Nothing unless a record before index `by` has told every
+    // node.
+    [[nodiscard]] std::optional<std::vector<NameCode>> stated_founding_zones(NodeId id, LogIndex at,
+                                                                             LogIndex by) const;
     // Past that index the founding roster no longer speaks for the unit.
     [[nodiscard]] LogIndex zones_recorded_after(NodeId id) const;
     // Up to that index, the unit may have been in other zones than this roster says.
@@ -120,6 +127,9 @@ private:
         std::vector<Spell> spells;
         std::vector<Change> changes;
         std::vector<Change> names_lost;
+        std::vector<NameCode> founding_zones;
+        std::vector<NameCode> stated_zones;  // the same, as the record at `stated_at` gave them
+        LogIndex stated_at = end_of_log;
         std::optional<LogIndex> labelled_at;  // first, by a record
         bool is_listed = false;               // it is on the roster, or was until it retired
     };
