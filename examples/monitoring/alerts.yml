@@ -3,11 +3,17 @@ groups:
   - name: emberline
     rules:
       - alert: EmberlineNodeSilent
-        expr: up{job="emberline"} == 0
+        expr: up{job=~"emberline.*"} == 0
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} does not answer"
+      # Each boot begins the other rules' times again.
+      - alert: EmberlineRestarting
+        expr: resets(emberline_uptime_seconds[10m]) > 2
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} keeps restarting"
       - alert: EmberlinePaused
         expr: emberline_paused_seconds > 30
         labels: {severity: critical}

@@ -1,7 +1,5 @@
 """Open bugs in what clients are told."""
 
-import socket
-import ssl
 import uuid
 
 from live_mesh import eventually
@@ -78,15 +76,3 @@ def test_a_unit_whose_card_is_full_does_not_call_its_old_log_fresh(mesh):
     console.send("later")
     status = eventually(lambda: (status := gate.status())["newest_index"] > index and status)
     promise(not status["caught_up"])
-
-
-def test_the_certificate_covers_an_ipv4_address_of_an_ipv6_socket(lone_console):
-    lone_console.stop()
-    lone_console.listen = "[::ffff:127.77.0.9]:0"
-    lone_console.start()
-    context = ssl.create_default_context(cafile=lone_console.bundle / "api-cert.pem")
-    with socket.create_connection(("127.77.0.9", lone_console.address[1])) as connection:
-        try:
-            context.wrap_socket(connection, server_hostname="127.77.0.9").close()
-        except ssl.SSLCertVerificationError:
-            promise(False)

@@ -187,3 +187,13 @@ def test_the_bridge_says_nothing_to_a_broker_on_another_machine_without_tls(site
     assert "needs TLS" in site.run(site.unit, emberline, "bridge", "10.9.0.2", "--cursor", "cursor.json",
                                    "--data", site.console.data, code=2)
     assert broker.stdout.readline() == "b''\n"
+
+
+def test_the_certificate_covers_an_ipv4_address_of_an_ipv6_socket(lone_console):
+    lone_console.stop()
+    lone_console.listen = "[::ffff:127.77.0.9]:0"
+    lone_console.start()
+    context = ssl.create_default_context(cafile=lone_console.bundle / "api-cert.pem")
+    with socket.create_connection(("127.77.0.9", lone_console.address[1])) as connection:
+        with context.wrap_socket(connection, server_hostname="127.77.0.9") as secure:
+            assert ("IP Address", "127.77.0.9") in secure.getpeercert()["subjectAltName"]

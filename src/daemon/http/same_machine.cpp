@@ -16,13 +16,16 @@ std::optional<ip::address> address_of(int socket, decltype(&::getpeername) ask) 
     if (ask(socket, end.data(), &length) != 0) {
         return std::nullopt;
     }
-    const ip::address address = end.address();
+    return unmapped(end.address());
+}
+
+}  // namespace
+
+ip::address unmapped(const ip::address& address) {
     return address.is_v6() && address.to_v6().is_v4_mapped()
                ? ip::make_address_v4(ip::v4_mapped, address.to_v6())
                : address;
 }
-
-}  // namespace
 
 Peer locate_peer(int socket) {
     const std::optional<ip::address> peer = address_of(socket, ::getpeername);

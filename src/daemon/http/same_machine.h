@@ -1,6 +1,11 @@
 #pragma once
 
+#include <boost/asio/ip/address.hpp>
+
 namespace emberline {
+
+// An IPv6 socket spells an IPv4 address as ::ffff:a.b.c.d.
+[[nodiscard]] boost::asio::ip::address unmapped(const boost::asio::ip::address& address);
 
 enum class Peer { this_machine, elsewhere, gone };
 

@@ -1,5 +1,7 @@
 #include "daemon/http/server_tls.h"
 
+#include "daemon/http/same_machine.h"
+
 namespace emberline {
 namespace {
 
@@ -16,7 +18,7 @@ std::shared_ptr<Context> ServerTls::context_for(const boost::asio::ip::address& 
     if (contexts_.size() >= contexts_max) {
         contexts_.clear();
     }
-    const std::string address = local.to_string();
+    const std::string address = unmapped(local).to_string();
     std::vector<std::string> names{address.substr(0, address.find('%')), "localhost"};
     names.insert(names.end(), host_names_.begin(), host_names_.end());
     const ServerIdentity identity = authority_.issue(names);

@@ -1,12 +1,9 @@
-"""Open bugs of the alert rules."""
+"""The alert rules, on made-up samples."""
 
 import json
 import subprocess
 
 import pytest
-from open_bug import open_bug, promise
-
-pytestmark = open_bug
 
 
 @pytest.fixture
@@ -27,11 +24,15 @@ def fires(repository, tmp_path):
 
 def test_the_death_of_a_second_console_fires_an_alert(fires):
     """It has its own token, and so its own job."""
-    promise(fires({'up{job="emberline"}': "1x60", 'up{job="emberline-truck"}': "0x60"}))
+    assert fires({'up{job="emberline"}': "1x60", 'up{job="emberline-truck"}': "0x60"})
 
 
 def test_a_cut_off_console_that_keeps_restarting_fires_an_alert(fires):
     since_boot = " ".join(["0 5 10 15 20 stale"] * 10)
-    promise(fires({'up{job="emberline"}': " ".join(["1 1 1 1 1 0"] * 10),
-                   'emberline_paused_seconds{job="emberline"}': since_boot,
-                   'emberline_uptime_seconds{job="emberline"}': since_boot}))
+    assert fires({'up{job="emberline"}': " ".join(["1 1 1 1 1 0"] * 10),
+                  'emberline_paused_seconds{job="emberline"}': since_boot,
+                  'emberline_uptime_seconds{job="emberline"}': since_boot})
+
+
+def test_one_restart_fires_none(fires):
+    assert not fires({'emberline_uptime_seconds{job="emberline"}': "900+5x20 0+5x39"})
