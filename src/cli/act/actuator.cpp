@@ -30,6 +30,18 @@ constexpr int evidence_looks = 2;  // one to learn what the node knows of, and o
 constexpr std::size_t cursors_max = 64;
 constexpr std::size_t outcomes_max = 256;
 
+// The index of a command with no cursor may be another history's.
+void put_unreadable_before(LogIndex index, std::vector<Pending>& commands) {
+    for (Pending& past : commands) {
+        past.index = past.cursor.empty() ? std::min(past.index, index - 1) : past.index;
+    }
+}
+
+// It has skipped that entry, or has been emptied and is yet to refill it.
+bool only_lacks(const NodeView& view, LogIndex index) {
+    return index < view.first_index || (index > view.delivered && !view.is_caught_up);
+}
+
 }  // namespace
 
 Actuator::Actuator(Topic topic, std::optional<double> late_max_s, TopicState saved, Surroundings surroundings)
@@ -215,6 +227,11 @@ void Actuator::read_again(const Inbox& inbox) {
         } else if (is_safe_position) {
             command->cursor.clear();
             command++->index = 0;  // it holds until the new history has another
+        } else if (command->is_safe && only_lacks(inbox.view, command->index)) {
+            command->was_early |= command->until_start_s() > 0;  // its time runs on here
+            Pending unseen = *command;
+            unseen.seen.since_stamp_s.reset();
+            renew(*command++, std::move(unseen));
         } else {
             command = commands.erase(command);
         }
@@ -314,6 +331,7 @@ void Actuator::take_in(std::vector<Pending> commands) {
         command.may_have_happened = state_.topic.once && (command.cursor == interrupted_ ||
                                                           command.seen.is_surely_before_installation ||
                                                           (lacks_record && was_found(command)));
+        put_unreadable_before(command.index, state_.commands);
         state_.commands.push_back(std::move(command));
     }
     std::ranges::sort(state_.commands, {}, &Pending::index);
@@ -341,10 +359,9 @@ void Actuator::note_times(Pending& command) const {
     const bool is_early = command.late_s().value_or(0) < 0;
     command.was_early |= is_early;
     command.may_have_happened &= !is_early;
-    // In doubt, a safe one that is to wait counts as having come in time.
-    command.is_timely |=
-        command.seen.expiry == Expiry::live ||
-        (command.seen.expiry == Expiry::unknown && command.is_safe && is_early && situation_.is_caught_up);
+    // In doubt, a safe one counts as having come in time.
+    command.is_timely |= command.seen.expiry == Expiry::live || (command.seen.expiry == Expiry::unknown &&
+                                                                 command.is_safe && situation_.is_caught_up);
 }
 
 std::optional<Pending> Actuator::settle() {

@@ -6,6 +6,7 @@ namespace emberline::act {
 namespace {
 
 constexpr const char* too_old = "too old";
+constexpr const char* interrupted = "interrupted";
 
 // What a command is worth by itself.
 struct Ruling {
@@ -89,7 +90,7 @@ Ruling rule_on_unsafe(const Pending& command, const Situation& now) {
     }
     const Ruling ruling = rule_on_time(command, now);
     return ruling.kind == Ruling::Kind::good && command.may_have_happened
-               ? Ruling{Ruling::Kind::refused, "interrupted"}
+               ? Ruling{Ruling::Kind::refused, interrupted}
                : ruling;
 }
 
@@ -180,6 +181,10 @@ bool is_superseded(const Pending& command, const Later& later) {
 
 Fate fate_of(const Pending& command, const Ruling& ruling, const Later& later, const Situation& now) {
     const auto end = [&](std::string reason) {
+        if (command.may_have_happened && !command.is_safe && command.seen.applies &&
+            command.request.fault.empty()) {
+            reason = interrupted;  // any other would tell its sender to send it again
+        }
         return has_moved(command) ? Fate{Fate::Kind::over} : Fate{Fate::Kind::failed, std::move(reason)};
     };
     if (ruling.kind == Ruling::Kind::unusable || (now.once && has_moved(command))) {

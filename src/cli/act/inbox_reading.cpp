@@ -111,6 +111,7 @@ NodeView view_node(const NodeCall& node) {
                   .name = field_of<std::string>(status, "name").value_or(""),
                   .slowdown = status.at("radio").at("slowdown"),
                   .is_caught_up = status.at("caught_up"),
+                  .first_index = status.at("first_index"),
                   .delivered = status.at("delivered"),
                   .newest = status.at("newest_index"),
                   .is_refilling = status.at("entries_missing") > 0,

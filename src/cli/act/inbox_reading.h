@@ -13,6 +13,7 @@ struct NodeView {
     std::string name;
     int slowdown = 1;
     bool is_caught_up = false;
+    LogIndex first_index = 1;
     LogIndex delivered = 0;
     LogIndex newest = 0;  // that it knows of
     bool is_refilling = false;

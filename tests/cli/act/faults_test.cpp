@@ -187,6 +187,58 @@ TEST(Position, ThatWasGivenUpYieldsToTheLastOneLeftIfThatIsSafe) {
     }
 }
 
+TEST(Position, ThatIsSafeKeepsItsTimeThoughTheNodeStartsAtThePresent) {
+    UnitRig gate;
+    gate.add("close *=120");
+    gate.step();
+    gate.log.clear();
+    gate.status.update({{"delivered", 0}, {"caught_up", false}});
+    gate.step();
+    gate.status.update({{"delivered", 1}, {"caught_up", true}, {"first_index", 2}});
+    gate.step_at({10, 100});
+    EXPECT_EQ(gate.moves, Words{});
+    gate.step_at({111, 140});
+    EXPECT_EQ(gate.moves, Words{"close"});
+}
+
+TEST(Position, ThatIsSafeAndMayHaveComeInTimeDoesNotExpireBehindAMove) {
+    UnitRig gate;
+    gate.add("open");
+    gate.keeps_moving = [&] {
+        const bool is_first = gate.log.size() == 1;
+        if (is_first) {
+            gate.add("close", {{"expiry", "unknown"}});
+        } else {
+            gate.log.back()["expiry"] = "expired";
+        }
+        return is_first;
+    };
+    gate.step_at({0, 1, 30});
+    EXPECT_EQ(gate.moves, (Words{"open", "close"}));
+}
+
+TEST(Event, ThatHadBegunFailsAsInterruptedWhateverElseIsTrueOfIt) {
+    for (const bool is_stopped : {false, true}) {
+        UnitRig siren{siren_topic()};
+        std::string in_mid_move;
+        siren.before = [&](const std::string& event) {
+            in_mid_move = event == "run" ? siren.saved : in_mid_move;
+        };
+        siren.add("sound *=10");
+        siren.step();
+        siren.saved = in_mid_move;
+        siren.log.back().erase("reported");
+        siren.reports.clear();
+        siren.status["mesh_time"] = 20;
+        if (is_stopped) {
+            siren.add("stop");
+        }
+        siren.restart();
+        siren.step_at({10, 40});
+        EXPECT_THAT(siren.reports, testing::Contains("1 interrupted"));
+    }
+}
+
 TEST(Event, KeepsItsTurnThoughItsUnitIsRenamed) {
     UnitRig siren{siren_topic()};
     siren.add("sound former=10 *=99", {{"own_name", "former"}});

@@ -75,6 +75,17 @@ TEST(FileOf300, DoesNotHideACloseThatWasUnprovenThen) {
     EXPECT_EQ(gate.moves, Words{"close"});
 }
 
+TEST(FileOf300, SupersedesNothingByAMoveOfAHistoryThatWasGivenUp) {
+    UnitRig gate;
+    gate.add("other");
+    gate.saved = file_of_3_0_0({{"last_move", {{"action", "close"}, {"boot", "first"}, {"index", 42}}}});
+    gate.restart();
+    gate.step();
+    gate.add("open");
+    gate.step();
+    EXPECT_EQ(gate.reports, Words{"2 done"});
+}
+
 TEST(FileOf300, KeepsItsRefusal) {
     UnitRig gate;
     gate.add("open");

@@ -92,7 +92,8 @@ public:
     std::vector<OtherTopic> others;
     Json status = Json::parse(R"({"node": 4, "name": "Ridge 4", "mesh_time": 10, "stamp_s": 1, "delivered": 0,
         "newest_index": 0, "entries_missing": 0, "caught_up": true, "pause": null, "backlog": 0, "cut_off": false,
-        "links": [], "evidence_age_s": 0, "voters": [1, 2, 3], "radio": {"neighbours": 3, "slowdown": 1}})");
+        "first_index": 1, "links": [], "evidence_age_s": 0,
+        "voters": [1, 2, 3], "radio": {"neighbours": 3, "slowdown": 1}})");
     std::vector<Json> log;
     std::string history = "a";
     std::string boot = "first";
