@@ -531,7 +531,7 @@ components:
         run: {type: string, description: "It changes whenever the node starts."}
         newest_live: {type: integer, format: int64, nullable: true, description: "The newest of the log's last 32 entries that is not `catch_up`."}
         newest_off_roster: {type: integer, format: int64, nullable: true, description: "The newest index at which this id was retired, this unit had lost it, or the log did not yet have its zones. What was commanded before may have been superseded unseen."}
-        newest_unjudged: {type: integer, format: int64, nullable: true, description: "The newest entry to this unit that was left out as `unproven` or `unknown`."}
+        newest_unjudged: {type: integer, format: int64, nullable: true, description: "The newest entry to this unit that was left out as `unproven` or `unknown`. If the unit's last commands await a late signature, it is the first of those, and `cursor` stays before it."}
 
     Entry:
       type: object

@@ -134,6 +134,13 @@ std::string restore_roster(OrderDesk& desk, Output& output) {
     };
     const bool knows =
         desk.wait_until([&] { return lacks_none() || desk.status().at("caught_up") == true; }, output);
+    // Enrolling a spare that is still in its drawer would end a unit that works.
+    if (const std::vector<NodeId> ids = units_with_spares(desk.records(), desk.known()); !ids.empty()) {
+        output.note(
+            fmt::format("The log lacks the replacements of {}. If one came on unknown to this register, the "
+                        "old unit counts again until the new one is started on an empty data folder.",
+                        listed(ids)));
+    }
     if (lacks_none()) {
         return {};
     }

@@ -1,6 +1,5 @@
 // A unit that has been replaced is left on, or switched on again.
 #include "sim/zone_story.h"
-#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -22,13 +21,40 @@ protected:
 
 TEST_F(FormerHolderStory, AGateThatIsLeftOnIsNoTwinOfItsReplacement) {
     replace_by_spare(office.enrol(gate, Role::relay));
-    expect_open_bug([&] {
-        for (int count = 0; count < 8; ++count) {
-            mesh.run_for(15s);
-            EXPECT_TRUE(is_confirmed(send({.targets = {gate}}).progress));
-            EXPECT_THAT(mesh.status(console).twins, IsEmpty());
-        }
-    });
+    for (int count = 0; count < 8; ++count) {
+        mesh.run_for(15s);
+        EXPECT_TRUE(is_confirmed(send({.targets = {gate}}).progress));
+        EXPECT_THAT(mesh.status(console).twins, IsEmpty());
+    }
+}
+
+TEST_F(FormerHolderStory, NorDoTheTwoTakeAVoteFromEachOther) {
+    ASSERT_THAT(mesh.status(console).voters, testing::Contains(gate));
+    replace_by_spare(office.enrol(gate, Role::relay));
+    mesh.run_for(120s);
+    const ViewNumber view = mesh.status(console).view;
+    mesh.run_for(400s);
+    EXPECT_EQ(mesh.status(console).view, view);
+    EXPECT_THAT(mesh.status(console).voters, testing::Not(testing::Contains(gate)));
+}
+
+class FormerConsoleStory : public ZoneStory {
+protected:
+    FormerConsoleStory() : ZoneStory(two_zones(14), {.spares = {{console, yard_of(14).at(5)}}}) {}
+};
+
+TEST_F(FormerConsoleStory, SwitchedOnAgainItTakesNothingFromItsReplacement) {
+    mesh.crash(console);
+    mesh.host(spare).install(office.enrol(console, Role::console));
+    mesh.boot(spare);
+    for (int starts = 0; starts < 8; ++starts) {
+        mesh.run_for(200s);
+        ASSERT_TRUE(mesh.status(spare).source);
+        mesh.boot(console);
+        EXPECT_FALSE(mesh.run_until([&] { return !mesh.status(spare).source; }, 60s)) << starts;
+        mesh.crash(console);
+        mesh.host(console).disk().folder = {};
+    }
 }
 
 TEST_F(FormerHolderStory, TwoUnitsWithTheNewBundleAreStillTwins) {

@@ -133,9 +133,9 @@ std::optional<Pending> Inbox::read_again(const std::string& cursor) const {
 }
 
 std::optional<InboxReading> Inbox::read_after(const std::string& cursor) const {
-    const std::string start = fmt::format("{}{}", view.is_caught_up ? "" : "&stale=true",
-                                          cursor.empty() ? "" : "&after=" + url_encoded(cursor));
-    const ApiReply reply = node("GET", "/v1/inbox?follow=false" + start);
+    const std::string start = cursor.empty() ? "" : "&after=" + url_encoded(cursor);
+    const ApiReply reply =
+        node("GET", fmt::format("/v1/inbox?follow=false{}{}", view.is_caught_up ? "" : "&stale=true", start));
     // A node of 3.0.0, which may run until its upgrade is complete, finds `stale` invalid.
     if (!cursor.empty() && is_given_up(reply) && (view.is_caught_up || !reply.is_refusal("invalid"))) {
         return std::nullopt;
@@ -152,7 +152,8 @@ std::optional<InboxReading> Inbox::read_after(const std::string& cursor) const {
                          .off_roster = field_of<LogIndex>(end, "newest_off_roster").value_or(0)};
     if (!end.at("newest_unjudged")
              .is_null()) {  // nobody may obey those, but they bar an unsafe action, and their senders wait
-        entries = lines_of(node("GET", fmt::format("/v1/log?target={}{}", fmt::underlying(view.id), start)));
+        entries = lines_of(
+            node("GET", fmt::format("/v1/log?target={}&stale=true{}", fmt::underlying(view.id), start)));
         if (entries.empty() || entries.back().at("index") < end.at("newest_unjudged")) {
             throw CommandFailure(ExitCode::undecided, "the node's answer ended too soon");
         }

@@ -51,6 +51,7 @@ public:
     // Its applications have been given every entry that any node had delivered when this boot began.
     [[nodiscard]] bool is_caught_up() const { return catch_up_.is_caught_up(); }
     [[nodiscard]] std::vector<NodeId> twins() const { return twins_.ids(); }
+    [[nodiscard]] DuplicateIds& twin_watch() { return twins_; }
     [[nodiscard]] HealthReport report(Instant now, const OrderStatus& order) const;
 
 private:

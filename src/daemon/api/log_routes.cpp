@@ -110,6 +110,11 @@ void LogRoutes::begin(Reader wanted, const QueryOptions& options) {
     const std::optional<std::uint64_t> tail = options.whole_number("tail", 0);
     const bool follows = wanted.follows = options.flag("follow");
     wanted.last = follows ? no_limit : host_.delivered();
+    if (wanted.is_inbox) {  // it does not show such an entry, so its reader could not go back for that
+        wanted.hold = service::Hold::until_proven;
+    } else if (options.flag("stale")) {
+        wanted.hold = service::Hold::never;
+    }
     wanted.entries_left = options.whole_number("limit", 1).value_or(no_limit);
     std::tie(wanted.start, wanted.next) = read_start(options);
     if (auto refusal = refusal_of_name(host_, wanted.start)) {
@@ -339,11 +344,18 @@ std::vector<service::Delivery> LogRoutes::take_entries(Reader& reader, Instant n
     for (int reads = 0; reads < reads_at_once_max && bytes < stream_part_bytes && skip_to_match(reader) &&
                         reader.next && is_behind(reader);
          ++reads) {
-        service::Reading reading = host_.read(now, *reader.next, {reader.filter});
+        service::Reading reading =
+            host_.read(now, *reader.next, {.filter = reader.filter, .hold = reader.hold});
         if (auto* const delivery = std::get_if<service::Delivery>(&reading)) {
             bytes += line_bytes_min + 2 * delivery->entry.payload.size();
             entries.push_back(std::move(*delivery));
             --reader.entries_left;
+        } else if (const auto* const why = std::get_if<service::NotYet>(&reading);
+                   why != nullptr && *why == service::NotYet::awaits_proof && reader.is_inbox &&
+                   !reader.follows) {
+            reader.held_at = std::exchange(reader.next, reader.last + 1);
+            reader.search.reset();
+            break;
         } else if (const auto* const filtered = std::get_if<service::Filtered>(&reading);
                    filtered == nullptr || *filtered == service::Filtered::cannot_tell) {
             reader.stuck = true;
@@ -387,19 +399,20 @@ void LogRoutes::finish(const ReaderPointer& reader, Instant now) {
         reader->exchange->end_stream();
         return;
     }
-    const std::optional<Cursor> cursor =
-        host_.cursor_at(std::max(reader->last, host_.node().first_index() - 1));
+    const std::optional<Cursor> cursor = host_.cursor_at(
+        std::max(reader->held_at ? *reader->held_at - 1 : reader->last, host_.node().first_index() - 1));
     if (!cursor) {
         reader->exchange->abort();
         return;
     }
-    const Document end{{"end", true},
-                       {"cursor", cursor_text(*cursor)},
-                       {"run", run_},
-                       {"newest_live", index_or_null(newest_live(now, reader->last))},
-                       {"newest_off_roster", index_or_null(newest_off_roster(host_.node().roster(),
-                                                                             host_.config(), reader->last))},
-                       {"newest_unjudged", index_or_null(reader->newest_unjudged)}};
+    const Document end{
+        {"end", true},
+        {"cursor", cursor_text(*cursor)},
+        {"run", run_},
+        {"newest_live", index_or_null(newest_live(now, reader->last))},
+        {"newest_off_roster",
+         index_or_null(newest_off_roster(host_.node().roster(), host_.config(), reader->last))},
+        {"newest_unjudged", index_or_null(std::max(reader->newest_unjudged, reader->held_at))}};
     reader->exchange->stream(to_line(end), [reader] { reader->exchange->end_stream(); });
 }
 

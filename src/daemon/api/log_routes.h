@@ -33,6 +33,8 @@ private:
         std::uint64_t entries_left = 0;
         bool follows = false;
         bool is_inbox = false;
+        service::Hold hold = service::Hold::after_a_swap;
+        std::optional<LogIndex> held_at;  // an inbox has ended before this entry, which awaits its proof
         std::optional<LogIndex> newest_unjudged;  // of those that an inbox has left out
         bool with_record = false;
         bool begun = false;

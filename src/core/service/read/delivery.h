@@ -8,11 +8,16 @@
 
 namespace emberline::service {
 
+// How long a reader of this unit's commands is held up by the last of them, while that awaits its late
+// signature.
+enum class Hold : std::uint8_t { never, after_a_swap, until_proven };
+
 // Which entries a reader wants.
 struct Interest {
     EntryFilter filter;
     bool proves_all =
         true;  // otherwise it is spared the proofs of those that are neither from nor to this node
+    Hold hold = Hold::after_a_swap;
 };
 
 // A signature can take a small board longer than its radio waits, so the host runs the check, on any thread.
@@ -31,7 +36,8 @@ struct Delivery {
 // The reader must not go past it. A durable write ends each of these.
 enum class NotYet : std::uint8_t {
     missing,        // it is not delivered, or the disk has lost it and the node refills it
-    lacks_context,  // the rest of its pack, its late signature, or a record of the roster
+    lacks_context,  // the rest of its pack, or a record of the roster
+    awaits_proof,   // its late signature
 };
 
 enum class Filtered : std::uint8_t {

@@ -31,8 +31,8 @@ Reading Judge::read(Instant now, LogIndex index, const Interest& interest) const
                           from_.verifier.late_proofs().mac_of(*entry) == LateProofs::Mac::awaited &&
                           run_check(*check) == Finding::unproven;
     if (entry->awaits_proof && interest.filter.unit == self && from_.proof_wait != nullptr &&
-        from_.proof_wait->holds_back(index)) {
-        return NotYet::lacks_context;
+        from_.proof_wait->holds_back(index, interest.hold)) {
+        return NotYet::awaits_proof;
     }
     const Freshness age = freshness(now, *entry);
     return Delivery{std::move(*entry), std::move(*check), age};

@@ -46,8 +46,8 @@ void ProofWait::look(Instant now) {
     }
 }
 
-bool ProofWait::holds_back(LogIndex index) const {
-    if (!until_ && !must_begin()) {
+bool ProofWait::holds_back(LogIndex index, service::Hold hold) const {
+    if (hold == service::Hold::never || (hold == service::Hold::after_a_swap && !until_ && !must_begin())) {
         return false;
     }
     const auto awaits_too = [this](LogIndex next) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/service/proof/late_proofs.h"
+#include "core/service/read/delivery.h"
 #include "core/service/roster/node_roster.h"
 
 namespace emberline {
@@ -26,7 +27,7 @@ public:
     // Call it about once a second.
     void look(Instant now);
     // Of an entry that awaits its signature.
-    [[nodiscard]] bool holds_back(LogIndex index) const;
+    [[nodiscard]] bool holds_back(LogIndex index, service::Hold hold) const;
     // The last command to this unit, if the wait is over and has brought no proof of it.
     [[nodiscard]] std::optional<Entry> unproven_command() const;
 

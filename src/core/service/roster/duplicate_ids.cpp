@@ -1,5 +1,6 @@
 #include "core/service/roster/duplicate_ids.h"
 
+#include <limits>
 #include <utility>
 
 #include "core/base/bits.h"
@@ -26,7 +27,7 @@ void DuplicateIds::hear_hello(Stamp mesh_time, NodeId sender, BootId boot) {
     }
     // The twins renew a proof themselves. A neighbour may see one of them long after the other has gone.
     const auto said = said_.find(sender);
-    const bool is_proven = said != said_.end() && said->second.kind == Kind::proof &&
+    const bool is_proven = said != said_.end() && said->second.kind >= Kind::proof &&
                            mesh_time < said->second.at + repeat_gap * 3 / 2;
     const bool has_returned = seen->before == boot;
     if (is_proven) {
@@ -37,6 +38,21 @@ void DuplicateIds::hear_hello(Stamp mesh_time, NodeId sender, BootId boot) {
     if (has_returned || (sender == self_ && boot != boot_)) {
         report(mesh_time, sender);
     }
+}
+
+std::pair<std::uint64_t, bool> DuplicateIds::Said::rank() const {
+    return {kind < Kind::proof ? 0 : std::uint64_t{generation} + 1,
+            kind == Kind::answer || kind == Kind::proof};
+}
+
+// This node's roster may lag, so a higher generation passes.
+bool DuplicateIds::has_ended(NodeId node, UnitGeneration generation) const {
+    return generation < present_generation_(node).value_or(0);
+}
+
+void DuplicateIds::report(Stamp mesh_time, NodeId node) {
+    const bool has_had_several = has_ended(node, 0) || (node == self_ && own_generation_ > 0);
+    post(mesh_time, node, has_had_several ? Kind::shared : Kind::proof);
 }
 
 void DuplicateIds::hear_receipts(Stamp mesh_time, NodeId target, BootTag tag) {
@@ -64,13 +80,18 @@ void DuplicateIds::ask_after_self(Stamp mesh_time) {
 }
 
 void DuplicateIds::post(Stamp mesh_time, NodeId node, Kind kind) {
-    if (const auto old = said_.find(node);
-        old != said_.end() && kind <= old->second.kind && mesh_time < old->second.at + repeat_gap) {
-        return;
+    const Said said{mesh_time, kind, boot_, node == self_ ? own_generation_ : 0};
+    if (const auto old = said_.find(node); old != said_.end() && said.rank() <= old->second.rank()) {
+        // A third unit leaves twins the time to renew their proof.
+        const bool yields = kind == Kind::shared && old->second.kind == Kind::proof;
+        if (mesh_time < old->second.at + (yields ? repeat_gap * 3 / 2 : repeat_gap)) {
+            return;
+        }
     }
     BitWriter out;
     out.number(static_cast<std::uint64_t>(kind));
     out.bits(static_cast<std::uint64_t>(boot_), boot_bits);
+    out.number(said.generation);
     hear(mesh_time, {{Topic::twin, node}, static_cast<std::uint64_t>(mesh_time), std::move(out).take()});
 }
 
@@ -78,15 +99,16 @@ void DuplicateIds::hear(Stamp mesh_time, const Notice& notice) {
     const NodeId node = notice.key.author;
     BitReader in{notice.body};
     const Said said{static_cast<Stamp>(notice.version),
-                    static_cast<Kind>(in.number_up_to(static_cast<std::uint64_t>(Kind::proof))),
-                    BootId{in.bits(boot_bits)}};
+                    static_cast<Kind>(in.number_up_to(static_cast<std::uint64_t>(Kind::shared))),
+                    BootId{in.bits(boot_bits)},
+                    static_cast<UnitGeneration>(in.number_up_to(std::numeric_limits<UnitGeneration>::max()))};
     const bool is_sound =
         in.ok() && in.rest().empty() && node != no_node && notice.key == NoticeKey{Topic::twin, node};
     const bool is_timely =
         std::cmp_less_equal(notice.version, mesh_time + 1) && mesh_time < said.at + lifetime;
     if (is_sound && is_timely && gossip_.post(notice)) {
         said_[node] = said;
-        if (said.kind == Kind::proof) {
+        if (said.kind >= Kind::proof) {
             std::erase_if(sightings_, [node](const Sighting& seen) { return seen.node == node; });
         }
         if (said_.size() > ids_max) {
@@ -111,14 +133,21 @@ void DuplicateIds::step(Stamp mesh_time, std::optional<Stamp> alive_since) {
     }
     const auto own = said_.find(self_);
     if (own != said_.end() && own->second.by != boot_ && own->second.at > alive_since.value_or(mesh_time)) {
-        post(mesh_time, self_, own->second.kind == Kind::question ? Kind::answer : Kind::proof);
+        const bool is_twin = own->second.generation == own_generation_ && !has_ended(self_, own_generation_);
+        const Kind finding = is_twin ? Kind::proof : Kind::shared;
+        post(mesh_time, self_, own->second.kind == Kind::question ? Kind::answer : finding);
     }
+}
+
+bool DuplicateIds::shares_own_id() const {
+    const auto own = said_.find(self_);
+    return own != said_.end() && own->second.kind >= Kind::proof;
 }
 
 std::vector<NodeId> DuplicateIds::ids() const {
     std::vector<NodeId> ids;
     for (const auto& [node, said] : said_) {
-        if (said.kind == Kind::proof) {
+        if (said.kind == Kind::proof && !has_ended(node, said.generation)) {
             ids.push_back(node);
         }
     }

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <optional>
 
+#include "core/port/mesh_keys.h"
 #include "core/replica/gossip_store.h"
 
 namespace emberline {
@@ -12,6 +14,9 @@ namespace emberline {
 //
 // The proof is two boots of one node that were alive at once. A neighbour has it if their hellos alternate.
 // Twins that stand far apart find each other through one notice, in which each answers the other.
+//
+// A unit and its replacement share the id, but are no twins, since only the holder's receipts pass. Hellos do
+// not show the generation, so where an id has had several, the units state theirs in that notice.
 class DuplicateIds {
 public:
     static constexpr std::size_t ids_max =
@@ -20,9 +25,15 @@ public:
 
     DuplicateIds(NodeId self, BootId boot, GossipStore& gossip) : self_(self), boot_(boot), gossip_(gossip) {}
 
+    // Until then every id is in its first. `present` gives nothing for an id that nobody holds.
+    void follow_roster(UnitGeneration own, std::function<std::optional<UnitGeneration>(NodeId)> present) {
+        own_generation_ = own;
+        present_generation_ = std::move(present);
+    }
+
     // These three need a trusted time, or a replay of an earlier boot could pass for a live one.
     void hear_hello(Stamp mesh_time, NodeId sender, BootId boot);
-    void report(Stamp mesh_time, NodeId node) { post(mesh_time, node, Kind::proof); }
+    void report(Stamp mesh_time, NodeId node);
     void hear_receipts(Stamp mesh_time, NodeId target, BootTag tag);
 
     // Any other boot of this node will answer. Nothing is asked while half the places are taken.
@@ -32,17 +43,24 @@ public:
     // Answers and retires notices. `alive_since` is a trusted time within this boot.
     void step(Stamp mesh_time, std::optional<Stamp> alive_since);
     [[nodiscard]] std::vector<NodeId> ids() const;
+    // With a twin, or with a unit of another generation.
+    [[nodiscard]] bool shares_own_id() const;
 
 private:
     enum class Kind : std::uint8_t {
         question,  // "which boots of this node are running?"
         answer,    // "this one is"
         proof,
+        shared,  // two units have the id, and may be of two generations
     };
     struct Said {
         Stamp at = 0;
         Kind kind{};
         BootId by{};
+        UnitGeneration generation = 0;  // its writer's, if that has the id
+
+        // A higher one replaces it at once.
+        [[nodiscard]] std::pair<std::uint64_t, bool> rank() const;
     };
     struct Sighting {
         NodeId node{};
@@ -58,10 +76,15 @@ private:
 
     void post(Stamp mesh_time, NodeId node, Kind kind);
     void retire(NodeId node);
+    [[nodiscard]] bool has_ended(NodeId node, UnitGeneration generation) const;
 
     NodeId self_;
     BootId boot_;
     GossipStore& gossip_;
+    UnitGeneration own_generation_ = 0;
+    std::function<std::optional<UnitGeneration>(NodeId)> present_generation_ = [](NodeId) {
+        return UnitGeneration{0};
+    };
     std::map<NodeId, Said> said_;
     std::vector<Sighting> sightings_;  // the oldest first
     std::deque<Sender> senders_;       // of receipts, likewise
