@@ -6,11 +6,13 @@ import http.client
 import ipaddress
 import json
 import os
+import secrets
 import selectors
 import ssl
 import time
 import urllib.parse
 import uuid
+import zlib
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -65,6 +67,17 @@ class Command:
     document: Document = field(repr=False)
 
 
+def _fresh_key(payload: bytes, targets: str, urgent: bool) -> str:
+    """A UUID that tells when the command was given, so that no retry of it follows a later urgent one."""
+    try:
+        clock = Path("/proc/sys/kernel/random/boot_id").read_text()[:8]
+    except OSError:
+        return str(uuid.uuid4())
+    digits = f"{clock}{time.clock_gettime_ns(time.CLOCK_BOOTTIME) // 10**6:011x}{secrets.randbits(28):07x}"
+    checksum = zlib.crc32(f"{digits} {urgent:d} {targets} ".encode() + payload) & 0xFFFF
+    return f"{digits[:8]}-{digits[8:12]}-8{digits[12:15]}-8{digits[15:18]}-{digits[18:]}{checksum:04x}"
+
+
 class Node:
     """Each call has a connection of its own, so threads may share one Node."""
 
@@ -85,12 +98,15 @@ class Node:
              expiry_s: float | Literal["never"] | None = None, urgent: bool = False, subject: str | None = None,
              if_quiet_since: str | None = None, retry_key: str | None = None) -> Command:
         """`to` has ids or names with commas between them, or is "zone:NAME". Without it, this is a broadcast."""
-        retry_key = str(uuid.uuid4()) if retry_key is None else retry_key
+        body = payload.encode() if isinstance(payload, str) else payload
+        first_try = retry_key is None
+        if retry_key is None:
+            retry_key = _fresh_key(body, "" if to is None else str(to), urgent)
         options: dict[str, Option] = {
             "targets": to, "wait": wait, "timeout_s": timeout_s, "expiry_s": expiry_s, "urgent": urgent,
-            "subject": subject, "if_quiet_since": if_quiet_since, "retry_key": retry_key}
+            "subject": subject, "if_quiet_since": if_quiet_since, "retry_key": retry_key, "first_try": first_try}
         try:
-            sent = self._ask("POST", "/v1/commands", options, payload.encode() if isinstance(payload, str) else payload)
+            sent = self._ask("POST", "/v1/commands", options, body)
         except NoAnswer as failure:
             failure.retry_key = retry_key
             raise

@@ -126,7 +126,7 @@ def test_a_close_that_failed_and_lost_its_answer_can_be_sent_again(lone_console,
     report(lone_console, 2, "done")
     await_rows(browser, ("close", "confirmed"), ("close", "failed"))
     keys = {uuid.UUID(command["retry_key"]) for command in lone_console.call("GET", "/v1/commands").lines}
-    assert [key.version for key in keys] == [4, 4]
+    assert [key.version for key in keys] == [8, 8]
 
 
 def test_a_part_of_the_page_that_fails_says_so_and_holds_up_no_other(lone_console, browser):

@@ -1,15 +1,16 @@
-"""A "close" is not cancelled by an urgent command that may have been given before it."""
+"""A command is not cancelled by an urgent command that may have been given before it."""
 
 import uuid
 
 import pytest
+from live_mesh import eventually
 from test_console_page_faults import boot
 from test_overtaking_and_names import fate
 
 
 @pytest.mark.parametrize("first, second, state", [
     ("open", "close", "queued"), ("stop", "sound", "queued"), ("open", "open", "queued"),
-    ("close", "open", "cancelled")])
+    ("raise", "lower", "queued"), ("close", "open", "cancelled")])
 def test_a_wait_is_only_an_upper_bound(stranded_console, first, second, state):
     stranded_console.send(first, targets=3, urgent="true", expiry_s="never", wait="queued")
     stranded_console.call("POST", "/v1/commands", second, targets=3, waited_s=3600, expiry_s="never", wait="queued")
@@ -17,16 +18,31 @@ def test_a_wait_is_only_an_upper_bound(stranded_console, first, second, state):
     assert [command["state"] for command in routine] == [state]
 
 
-def test_the_retry_of_an_old_open_spares_a_close_from_before_a_restart(mesh):
+@pytest.mark.parametrize("old, new", [("open", "close"), ("raise", "lower")])
+def test_the_retry_of_an_old_command_spares_one_from_before_a_restart(mesh, old, new):
     base, truck = mesh.consoles
     urgent = {"targets": 3, "urgent": "true", "expiry_s": "never"}
     key = uuid.uuid4()
     boot(truck, in_reach=False)
-    base.send("open", retry_key=key, **urgent)
-    close = truck.send("close", retry_key=uuid.uuid4(), first_try="true", wait="queued", **urgent)
-    truck.send("open", retry_key=key, wait="queued", **urgent)
+    base.send(old, retry_key=key, **urgent)
+    close = truck.send(new, retry_key=uuid.uuid4(), first_try="true", wait="queued", **urgent)
+    truck.send(old, retry_key=key, wait="queued", **urgent)
     boot(truck)
     assert fate(truck, close)["state"] == "accepted"
     end = truck.send("end", targets=3, wait="delivered")["index"]
     gate = next(node for node in mesh.nodes if node.id == 3)
-    assert [entry["text"] for entry in gate.log(end) if entry["verdict"] == "applies"][-3:] == ["open", "close", "end"]
+    assert [entry["text"] for entry in gate.log(end) if entry["verdict"] == "applies"][-3:] == [old, new, "end"]
+
+
+def test_a_console_that_signs_off_logs_its_countermand_first(mesh):
+    base, truck = mesh.consoles
+    opening = {"targets": 3, "expiry_s": "never", "retry_key": uuid.uuid4()}
+    closing = {"targets": 3, "expiry_s": "never", "retry_key": uuid.uuid4(), "urgent": "true"}
+    boot(truck, in_reach=False)
+    truck.send("open", first_try="true", wait="queued", **opening)
+    truck.send("close", first_try="true", wait="queued", **closing)
+    base.send("close", **closing)
+    boot(truck)
+    truck.call("POST", "/v1/sign-off")
+    eventually(lambda: "order" in [entry["verdict"] for entry in base.call("GET", "/v1/log", stale="true").lines])
+    assert base.submit("open", **opening).json["state"] == "unsent"

@@ -75,3 +75,29 @@ def test_it_sends_no_token_to_another_machine_in_the_clear(client, monkeypatch):
     monkeypatch.setattr(socket, "create_connection", lambda *_: pytest.fail("it connects"))
     with pytest.raises(ValueError, match="https"):
         client.Node(url="http://unit.invalid:7600", token="t").status()
+
+
+@pytest.mark.parametrize("third_console", [False, True])
+def test_its_retry_does_not_follow_that_of_a_later_urgent_command_from_send(client, make_mesh, emberline,
+                                                                            third_console):
+    mesh = make_mesh(consoles=3, relays=4)
+    lost, second, third = reversed(mesh.consoles)
+    lost.start()
+    opening = {"payload": "open", "to": "4,5", "expiry_s": "never"}
+    key = client.Node(lost.data).send(**opening, wait="queued").document["retry_key"]
+
+    def close(console, *options):
+        words = [emberline, "send", "close", "--to", "4", "--urgent", "--expiry", "never", "--json"]
+        return json.loads(subprocess.check_output([*words, "--data", console.data, *options]))
+
+    urgent_key = close(lost, "--wait", "queued")["retry_key"]
+    lost.kill()
+    for node in mesh.nodes:
+        if node is not lost:
+            node.start()
+    eventually(lambda: second.status()["source"] and third.status()["source"])
+    close(second, "--retry-key", urgent_key)
+    retry = client.Node((third if third_console else second).data).send(**opening, retry_key=key)
+    assert retry.state == "accepted"
+    log = second.log(second.send("end", wait="delivered")["index"])
+    assert [entry["targets"] for entry in log if entry["text"] == "open"] == [[5]]

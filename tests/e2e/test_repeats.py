@@ -49,7 +49,7 @@ def test_a_unit_takes_a_report_on_the_first_try_and_none_on_its_repeat(mesh):
 def test_the_key_that_send_makes_holds_at_another_console_and_a_counted_one_does_not(mesh, cli):
     first, second = mesh.consoles
     sent = cli("send", "sound", "--data", first.data, "--json")
-    assert uuid.UUID(sent["retry_key"]).version == 4
+    assert uuid.UUID(sent["retry_key"]).version == 8
     retry = cli("send", "sound", "--retry-key", sent["retry_key"], "--data", second.data, "--json")
     assert retry["index"] == sent["index"]
     assert first.send(b"hush", retry_key="1")["index"] < second.send(b"hush", retry_key="1")["index"]

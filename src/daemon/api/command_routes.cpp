@@ -80,6 +80,8 @@ Submission read_submission(const QueryOptions& options, const std::string& body,
         submission.waited = options.seconds("waited_s", expiry_max).value_or(Duration{});
     }
     submission.given_within = options.seconds("given_within_s", expiry_max);
+    submission.key_date =
+        date_of_key(plain_key(submission.retry_key), {body, list.value_or(""), submission.urgent});
     if (!targets.zone.empty()) {
         submission.zone = parse_filter(list, std::nullopt, roster).zone;  // not yet folded
     }

@@ -37,13 +37,40 @@ function take(command) {
   return Object.assign(row, { command, isLost: false, refusal: null });
 }
 
-// crypto.randomUUID() is missing from a page that a proxy serves without TLS.
-function newUuid() {
-  const bytes = crypto.getRandomValues(new Uint8Array(16));
-  bytes[6] = (bytes[6] & 0x0f) | 0x40;
-  bytes[8] = (bytes[8] & 0x3f) | 0x80;
-  const hex = [...bytes].map((byte) => byte.toString(16).padStart(2, "0")).join("");
-  return hex.replace(/^(.{8})(.{4})(.{4})(.{4})/, "$1-$2-$3-$4-");
+const randomWord = () => crypto.getRandomValues(new Uint32Array(1))[0];
+const hex = (number, digits) => number.toString(16).padStart(digits, "0").slice(-digits);
+
+function crc32(text) {
+  let sum = ~0;
+  for (const byte of new TextEncoder().encode(text)) {
+    sum ^= byte;
+    for (let bit = 0; bit < 8; bit += 1) {
+      sum = (sum >>> 1) ^ (sum & 1 ? 0xedb88320 : 0);
+    }
+  }
+  return ~sum >>> 0;
+}
+
+// All tabs share this clock, and it never goes back.
+function readKeyClock() {
+  try {
+    const last = JSON.parse(localStorage.getItem("key-clock")) || { clock: randomWord(), ms: 0 };
+    const next = { clock: last.clock, ms: Math.max(Date.now(), last.ms + 1) };
+    localStorage.setItem("key-clock", JSON.stringify(next));
+    return next;
+  } catch {
+    return { clock: randomWord(), ms: 0 };
+  }
+}
+
+// A UUID that tells when the command was given, as core/service/command/key_date.h has it.
+function newKey(query, text) {
+  const options = new URLSearchParams(query);
+  const isUrgent = ["", "true"].includes(options.get("urgent"));
+  const { clock, ms } = readKeyClock();
+  const digits = hex(clock, 8) + hex(ms, 11) + hex(randomWord(), 7);
+  const checksum = crc32(`${digits} ${Number(isUrgent)} ${options.get("targets") ?? ""} ${text}`);
+  return digits.replace(/^(.{8})(.{4})(.{3})(.{3})/, "$1-$2-8$3-8$4-") + hex(checksum, 4);
 }
 
 // Gives the console's reason if it refused this try. With no answer, the row stays as it is.
@@ -69,7 +96,7 @@ async function post(row, isFirstTry) {
 
 // Every press is a new command. Gives the reason if it was refused, and then leaves no row.
 export async function sendNew(query, text) {
-  const row = { press: { key: newUuid(), query: String(query), text, time: Date.now() } };
+  const row = { press: { key: newKey(query, text), query: String(query), text, time: Date.now() } };
   rows.unshift(row);
   keepRows();
   const refusal = await post(row, true);

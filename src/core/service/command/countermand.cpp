@@ -1,6 +1,7 @@
 #include "core/service/command/countermand.h"
 
 #include "core/base/bits.h"
+#include "core/replica/order/view.h"
 #include "core/service/admin/admin_record.h"
 #include "core/service/command/command_body.h"
 
@@ -11,6 +12,7 @@ namespace {
 
 constexpr TryMark clearance_seed = 0x636c'6561'72;
 constexpr TryMark yielding_bits = 0x1555'5555'5555;
+constexpr TryMark wary_yielding_bits = 0x0ccc'cccc'cccc;
 
 // It begins as a list of no keys, which no release has sent. The rest is the body of a command.
 std::optional<Entry> read_lone(ByteView payload) {
@@ -64,8 +66,25 @@ TryMark clearance_of(const Entry& countermand) {
     return mark_of({clearance_seed}, address.bytes());
 }
 
-TryMark yielding_mark(TryMark mark) {
-    return mark ^ yielding_bits;
+TryMark yielding_mark(TryMark mark, Yields when) {
+    return mark ^ (when == Yields::unless_earlier ? yielding_bits : wary_yielding_bits);
+}
+
+std::pair<Stamp, Stamp> given_between(const Entry& entry) {
+    if (entry.waited_s == waited_unknown) {
+        return {0, entry.stamp};
+    }
+    const auto before = [&](int seconds) {
+        return entry.stamp - std::chrono::seconds{std::max(seconds, 0)} / stamp_tick;
+    };
+    return {before(entry.waited_s) - entry.lead.value_or(ordering::usual_lead_max),
+            before(entry.waited_s - 1)};
+}
+
+bool yields_to(const Entry& entry, const Entry& other, Yields when) {
+    const auto [from, by] = given_between(entry);
+    const auto [other_from, other_by] = given_between(other);
+    return when == Yields::unless_earlier ? other_by >= from : other_from > by;
 }
 
 // Relays lack the zones' members, so they take the console's signed word for those.

@@ -3,7 +3,6 @@
 #include <ranges>
 
 #include "core/base/short_text.h"
-#include "core/replica/order/view.h"
 #include "core/service/admin/admin_record.h"
 #include "core/service/command/command_body.h"
 #include "core/service/command/command_pack.h"
@@ -133,8 +132,10 @@ EarlierTry Repeats::earlier_try(const Entry& entry) const {
     if (earlier.kind == Kind::none && (entry.zone || !entry.targets.empty())) {
         earlier.kind = cancellation_of(entry, *tag);
     }
-    if (earlier.kind == Kind::none && entry.stamp > 0) {
-        earlier.kind = yielding_of(entry);
+    for (const Yields when : {Yields::unless_earlier, Yields::if_later}) {
+        if (earlier.kind == Kind::none && entry.stamp > 0) {
+            earlier.kind = yielding_of(entry, when);
+        }
     }
     if (earlier.kind == Kind::none && log_.base.index > 0 &&
         entry.index <= log_.base.index + tries_last_entries && !(tag->is_checked && covers_base(entry))) {
@@ -200,17 +201,26 @@ std::vector<Entry> Repeats::countermands_of(TryMark mark) const {
     return sound;
 }
 
-// A try that was stamped before this command was given is no later one, though its retry came later.
-Kind Repeats::yielding_of(const Entry& entry) const {
-    const Stamp wait = std::chrono::seconds{entry.waited_s} / stamp_tick;
-    const Stamp given_from = entry.waited_s == waited_unknown
-                                 ? 0
-                                 : entry.stamp - entry.lead.value_or(ordering::usual_lead_max) - wait;
-    for (const TryMark mark : entry.overtaken | std::views::transform(yielding_mark)) {
+std::vector<Entry> Repeats::urgent_since(KeyDate date) const {
+    std::vector<Entry> found;
+    for (const LogIndex index : index_.find(dating_marks(date).front(), log_.judged.index + 1)) {
+        const std::optional<StoredEntry> stored = read_(index);
+        if (Entry urgent = stored ? open_entry(index, *stored) : Entry{};
+            was_given_after(urgent, date) && urgent.proof.kind != ProofKind::macs &&
+            if_sound(urgent, Kind::logged) == Kind::logged) {
+            found.push_back(std::move(urgent));
+        }
+    }
+    return found;
+}
+
+Kind Repeats::yielding_of(const Entry& entry, Yields when) const {
+    for (const TryMark carried : entry.overtaken) {
+        const TryMark mark = yielding_mark(carried, when);
         const auto weigh = [&](const Entry& later) {
             const std::optional<TryTag> tag = try_tag_of(later);
             const bool is_it =
-                tag && mark_of(shortened(*tag), later.payload) == mark && later.stamp >= given_from;
+                tag && mark_of(shortened(*tag), later.payload) == mark && yields_to(entry, later, when);
             const bool all_can_check = later.proof.kind != ProofKind::macs ||
                                        (!entry.zone && std::ranges::includes(later.targets, entry.targets));
             return is_it && all_can_check ? if_sound(later, Kind::cancelled) : Kind::none;

@@ -4,6 +4,8 @@
 
 #include "core/replica/log/log_records.h"
 #include "core/replica/log/stored_entry.h"
+#include "core/service/command/countermand.h"
+#include "core/service/command/key_date.h"
 #include "core/service/command/try_index.h"
 #include "core/service/command/try_tag.h"
 #include "core/service/proof/proof_check.h"
@@ -52,6 +54,8 @@ public:
     [[nodiscard]] std::optional<LogIndex> passed_at(const Entry& entry) const;
     // The judged ones that cancel a command by that mark.
     [[nodiscard]] std::vector<Entry> countermands_of(TryMark mark) const;
+    // The judged urgent entries whose keys have a later date.
+    [[nodiscard]] std::vector<Entry> urgent_since(KeyDate date) const;
     [[nodiscard]] TryIndex& index() { return index_; }
 
 private:
@@ -62,7 +66,7 @@ private:
     [[nodiscard]] EarlierTry first_of(const Entry& entry, const TryTag& tag) const;
     [[nodiscard]] EarlierTry::Kind cancellation_of(const Entry& entry, const TryTag& tag) const;
     // `cancelled` if the log has a later urgent command that it yields to.
-    [[nodiscard]] EarlierTry::Kind yielding_of(const Entry& entry) const;
+    [[nodiscard]] EarlierTry::Kind yielding_of(const Entry& entry, Yields when) const;
     // `cancelled` if it would follow, at some unit, an urgent command that passed it.
     [[nodiscard]] EarlierTry::Kind passing_of(const Entry& entry) const;
     // Weighs the countermands that have the mark, themselves or in a list.

@@ -5,7 +5,7 @@
 #include <map>
 #include <string>
 
-#include "core/service/command/entry.h"
+#include "core/service/command/key_date.h"
 
 namespace emberline {
 
@@ -31,9 +31,6 @@ inline constexpr std::chrono::seconds condition_patience{5};
 inline constexpr std::size_t overtaken_named_max = 64;
 
 inline constexpr std::size_t passed_marks_max = 256;  // they fit a request's head
-
-// Which of two commands stands if nobody can tell which was given first.
-enum class Leaning : std::uint8_t { none, protects, opens };
 
 struct Submission {
     Bytes payload;
@@ -65,8 +62,8 @@ struct Submission {
     std::optional<std::vector<NodeId>> named_units;
     std::vector<std::string> listed_zones;  // those zones, rising; release 3.0.0 did not save them
     std::vector<NodeId> numbered_units;     // with `by_name`: the units that it gave only by id
-    // Only if another console has passed it on: the marks of what it overtook there. It overtakes only those
-    // here, and keeps that console's roster_number.
+    // Only if another console has passed it on: the marks of what it overtook there. Of that console's
+    // commands it overtakes only those here. It keeps that console's roster_number.
     std::optional<std::vector<RetryTag>> passed_marks;
     Duration lay_unread{};  // the part of `waited` that its host has measured itself
     Duration
@@ -76,7 +73,8 @@ struct Submission {
     // zones that it is not for. Both rise.
     std::vector<NodeId> addressees;
     std::vector<NodeId> bystanders;
-    Leaning leaning = Leaning::none;  // by its words too
+    bool needs_age = false;  // by its words too: no target would carry it out with no bound on its age
+    std::optional<KeyDate> key_date;
     std::optional<Duration> arrived;  // on its host's own clock, which orders requests more exactly
 };
 

@@ -295,7 +295,13 @@ Bytes encode_precedence(const CommandRecord& record) {
     out.number(record.ended_at);
     write_list(out, std::optional{record.submission.addressees}, node_bits);
     write_list(out, std::optional{record.submission.bystanders}, node_bits);
-    out.number(static_cast<std::uint64_t>(record.submission.leaning));
+    out.flag(record.submission.needs_age);
+    write_optional(out, record.taken_by);
+    out.flag(record.submission.key_date.has_value());
+    if (const std::optional<KeyDate>& date = record.submission.key_date) {
+        out.bits(date->clock, key_clock_bits);
+        out.bits(date->ms, key_ms_bits);
+    }
     return std::move(out).take();
 }
 
@@ -309,8 +315,12 @@ bool decode_precedence(ByteView bytes, CommandRecord& record) {
     for (std::vector<NodeId>* units : {&record.submission.addressees, &record.submission.bystanders}) {
         *units = read_list<NodeId>(in, units_max, node_bits).value_or(std::vector<NodeId>{});
     }
-    record.submission.leaning =
-        static_cast<Leaning>(in.number_up_to(static_cast<std::uint64_t>(Leaning::opens)));
+    record.submission.needs_age = in.flag();
+    record.taken_by = read_optional(in, static_cast<Stamp>(log_index_max));
+    if (in.flag()) {
+        record.submission.key_date =
+            KeyDate{static_cast<std::uint32_t>(in.bits(key_clock_bits)), in.bits(key_ms_bits)};
+    }
     return in.ok();
 }
 

@@ -18,6 +18,15 @@ constexpr std::size_t yielding_marks_max = 8;
 // are thousands, and each urgent command would wait for its lists of them.
 constexpr std::size_t ended_and_passed_max = 16;
 
+constexpr std::size_t dating_room_min = 8;
+
+// Marks need a signature, which would cost a long first try a second frame.
+bool tells_date(const Submission& submission) {
+    constexpr std::size_t payload_bytes_max = 100;
+    return submission.urgent && submission.key_date && !submission.targets.empty() &&
+           (!submission.first_try || submission.payload.size() <= payload_bytes_max);
+}
+
 bool is_to_zone(const CommandRecord& command) {
     return !command.submission.zone.empty();
 }
@@ -96,8 +105,7 @@ Overtaker::Overtaker(CommandBook& book, const WaitingLine& line, const OwnLog& l
     : book_(book), line_(line), log_(log), tries_(tries) {
     for (const auto& [sequence, urgent] : book_.urgent()) {
         if (urgent->claim == Claim::none && !is_settled(urgent->progress.state)) {
-            claim(*urgent);  // an earlier release took it, and it may be a "close"
-            urgent->submission.leaning = Leaning::protects;
+            claim(*urgent);  // an earlier release took it
         } else if (is_open(urgent->claim)) {
             open_[sequence] = urgent->progress.ticket;
         } else if (urgent->claim == Claim::dormant) {
@@ -228,6 +236,29 @@ bool Overtaker::log_leaves_a_target(CommandRecord command) const {
     return take_units(command, tries_.countermands_of(command));
 }
 
+void Overtaker::note_taken_by_log(CommandRecord& command) const {
+    const std::vector<Entry> countermands = tries_.countermands_of(command);
+    if (countermands.empty()) {
+        withdraw_all_targets(command);  // release 2.0.0 has cancelled it whole
+    }
+    for (const Entry& countermand : countermands) {
+        std::ignore = take_units(command, {countermand});
+    }
+}
+
+std::vector<Entry> Overtaker::later_by_date(const CommandRecord& command) const {
+    const Submission& own = command.submission;
+    std::vector<Entry> later = own.key_date && !is_first_try(command)
+                                   ? log_.repeats.urgent_since(*own.key_date)
+                                   : std::vector<Entry>{};
+    std::erase_if(later, [&](const Entry& urgent) {
+        const bool may_be_for_other_kinds =
+            (urgent.zone || !listed_zones(urgent).empty()) && !own.addressees.empty();
+        return (may_be_for_other_kinds && !own.needs_age) || (urgent.zone && !log_.knows_members(urgent));
+    });
+    return later;
+}
+
 // One of which the log leaves nothing stays whole, and ends as a retry that the log has cancelled.
 bool Overtaker::make_way(BookedCommand& command) {
     const std::vector<Passer> passers = binding_passers(command);
@@ -243,23 +274,58 @@ bool Overtaker::make_way(BookedCommand& command) {
             book_.save(command);
         }
     }
+    if (const std::vector<Entry> later = later_by_date(command); !later.empty()) {
+        if (!take_units(command, later)) {
+            return false;
+        }
+        book_.save(command);
+    }
+    command.submission.has_unknown_wait |=
+        std::ranges::any_of(precedence_.possible_passers_of(command), [&](const Passer& passer) {
+            return binds(passer, command) && takes_a_target(passer.urgent.submission, command.submission);
+        });
     return true;
 }
 
-std::vector<TryMark> Overtaker::yielding_marks(const BookedCommand& command, Yielding yielding) const {
+std::vector<Passer> Overtaker::rivals_of(const BookedCommand& command) const {
+    std::vector<Passer> rivals;
+    if (command.submission.urgent) {
+        std::ranges::copy_if(precedence_.passers_of(command), std::back_inserter(rivals),
+                             [&](const Passer& passer) {
+                                 return has_key(passer.urgent) && !binds(passer, command) &&
+                                        takes_a_target(passer.urgent.submission, command.submission);
+                             });
+    }
+    return rivals;
+}
+
+bool Overtaker::awaits_later_urgent(const BookedCommand& command, bool has_read_log, bool is_patient) const {
+    if (!command.submission.urgent) {
+        return false;
+    }
+    if (has_read_log) {  // one that went ahead may yet prove a retry
+        return std::ranges::any_of(open_ | std::views::values, [&](Ticket claim) {
+            const BookedCommand* const later = book_.find(claim);
+            return later != nullptr && later->claim == Claim::undecided && later->id &&
+                   later->sequence > command.sequence &&
+                   takes_a_target(later->submission, command.submission);
+        });
+    }
+    const std::vector<Passer> rivals = rivals_of(command);
+    return rivals.size() > yielding_marks_max || std::ranges::any_of(rivals, [&](const Passer& rival) {
+               return is_patient || is_to_zone(command) ||
+                      !std::ranges::includes(rival.urgent.submission.targets, remaining_targets(command));
+           });
+}
+
+std::vector<TryMark> Overtaker::yielding_marks(const BookedCommand& command) const {
     std::vector<TryMark> marks;
-    for (const Passer& passer :
-         command.submission.urgent ? precedence_.passers_of(command) : std::vector<Passer>{}) {
-        const BookedCommand& later = passer.urgent;
-        if (yielding == Yielding::in_log && !is_first_try(later) &&
-            !wins_in_doubt(later.submission, command.submission)) {
-            continue;
-        }
-        if (has_key(later) && !binds(passer, command) && marks.size() < yielding_marks_max &&
-            takes_a_target(later.submission, command.submission)) {
-            marks.push_back(
-                yielding_mark(mark_of(shortened(tries_.tag_of(later)), later.submission.payload)));
-        }
+    for (const Passer& rival : rivals_of(command) | std::views::take(yielding_marks_max)) {
+        const BookedCommand& later = rival.urgent;
+        const bool is_sure = is_first_try(later) || command.submission.needs_age ||
+                             is_earlier(command.submission.key_date, later.submission.key_date).has_value();
+        marks.push_back(yielding_mark(mark_of(shortened(tries_.tag_of(later)), later.submission.payload),
+                                      is_sure ? Yields::unless_earlier : Yields::if_later));
     }
     return marks;
 }
@@ -299,9 +365,13 @@ bool Overtaker::keep_clear(BookedCommand& command, Entry& entry) const {
         withdraw_all_targets(command);
         return false;
     }
-    entry.overtaken = yielding_marks(command, Yielding::in_log);
+    entry.overtaken = yielding_marks(command);
     if (has_key(command) && clearances.size() <= std::min(clearances_max, room_for_marks(entry))) {
         entry.overtaken.insert(entry.overtaken.end(), clearances.begin(), clearances.end());
+    }
+    if (const Submission& own = command.submission;
+        tells_date(own) && room_for_marks(entry) > dating_room_min) {
+        std::ranges::copy(dating_marks(own.key_date.value()), std::back_inserter(entry.overtaken));
     }
     return true;
 }
@@ -320,10 +390,10 @@ std::optional<Passer> Overtaker::logged_cover_of(const BookedCommand& urgent) co
 }
 
 std::set<TryMark> Overtaker::marks_of(const BookedCommand& urgent, Naming naming) const {
-    if (const auto& passed = urgent.submission.passed_marks) {
-        return {passed->begin(), passed->end()};
-    }
     std::set<TryMark> marks;
+    if (const auto& passed = urgent.submission.passed_marks) {
+        marks.insert(passed->begin(), passed->end());
+    }
     if (urgent.claim == Claim::none) {
         return marks;
     }
@@ -346,6 +416,9 @@ std::set<TryMark> Overtaker::marks_of(const BookedCommand& urgent, Naming naming
         if (cover && ended_before(urgent) && command.progress.cancelled_by == cover->urgent.progress.ticket) {
             continue;
         }
+        if (leaves_an_addressee(urgent.submission, command.submission)) {
+            continue;  // the log knows no kinds, and would take those from its retry too
+        }
         if (takes_a_target(urgent.submission, command.submission)) {
             tries_.add_marks(command, marks);
         } else if (may_come_to_share(command, urgent) &&
@@ -364,6 +437,14 @@ bool Overtaker::rides_whole(const BookedCommand& urgent) const {
            !urgent.has_latecomers &&
            (!urgent.is_judged ||
             std::ranges::none_of(book_.by_sequence() | std::views::values, has_void_entry));
+}
+
+bool Overtaker::owes_countermand() const {
+    return std::ranges::any_of(open_ | std::views::values, [&](Ticket claim) {
+        const BookedCommand* const urgent = book_.find(claim);
+        return urgent != nullptr && !(urgent->is_judged && rides_whole(*urgent)) &&
+               !marks_of(*urgent, Naming::all).empty();
+    });
 }
 
 // One that is in no log takes nothing from urgent commands, nor from those that had ended.

@@ -28,13 +28,14 @@ public:
     [[nodiscard]] bool make_way(BookedCommand& command);
     // Whether the log's countermands leave anything of it.
     [[nodiscard]] bool log_leaves_a_target(CommandRecord command) const;
+    // For one that the log has cancelled. Its receipts say so only where a countermand is known to reach.
+    void note_taken_by_log(CommandRecord& command) const;
 
     [[nodiscard]] bool holds(const BookedCommand& routine) const;
-    // If the log cannot date an entry, it takes the retry of an old command for a later one.
-    enum class Yielding : std::uint8_t { at_console, in_log };
-    // For the later urgent commands that another console may put into the log before this urgent one.
-    [[nodiscard]] std::vector<TryMark> yielding_marks(const BookedCommand& command,
-                                                      Yielding yielding = Yielding::at_console) const;
+    // Whether the unread part of the log may have a later urgent command, and this urgent one must know that.
+    // The log can only void it whole, so without patience it waits only if that would be too much.
+    [[nodiscard]] bool awaits_later_urgent(const BookedCommand& command, bool has_read_log,
+                                           bool is_patient) const;
     // Keeps the entry from the units and zones of the urgent commands that passed it. False, and the command
     // loses all its targets, if it has no room for that.
     [[nodiscard]] bool keep_clear(BookedCommand& command, Entry& entry) const;
@@ -48,15 +49,22 @@ public:
     [[nodiscard]] std::set<TryMark> marks_of(const BookedCommand& urgent, Naming naming) const;
     // Whether the entry that this console made of it names all that it must.
     [[nodiscard]] bool rides_whole(const BookedCommand& urgent) const;
+    [[nodiscard]] bool owes_countermand() const;
     // Closes the claim of one whose own try has ended. Gives what the log lacks of its countermand, with no
     // limit on `overtaken`.
     [[nodiscard]] Entry hand_over_claim(BookedCommand& urgent);
 
 private:
+    // The later urgent commands that another console may put into the log before this urgent one.
+    [[nodiscard]] std::vector<Passer> rivals_of(const BookedCommand& command) const;
+    [[nodiscard]] std::vector<TryMark> yielding_marks(const BookedCommand& command) const;
     [[nodiscard]] std::vector<Passer> binding_passers(const BookedCommand& command) const;
     // Less those of this console's own urgent commands.
     [[nodiscard]] std::vector<Entry> logged_countermands(const CommandRecord& command,
                                                          const std::vector<Passer>& own) const;
+    // The urgent entries that its client gave after it, by their keys' dates. The log does not judge by
+    // those.
+    [[nodiscard]] std::vector<Entry> later_by_date(const CommandRecord& command) const;
     // False if nothing is left of it.
     [[nodiscard]] bool take_units(CommandRecord& command, const std::vector<Entry>& countermands) const;
     [[nodiscard]] bool take_targets(BookedCommand& command, Ticket urgent_ticket);

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "core/service/command/command_body.h"
+#include "core/service/command/countermand.h"
 
 namespace emberline {
 
@@ -35,22 +36,21 @@ bool has(const std::vector<NodeId>& units, NodeId unit) {
 
 // They meet only at units for which one of the two is not meant.
 bool are_for_other_kinds(const Submission& urgent, const Submission& other) {
-    const auto is_left = [&](NodeId unit) { return has(urgent.bystanders, unit); };
     const auto is_contested = [&](NodeId unit) {
         return takes_unit(urgent, other, unit) && !has(other.bystanders, unit);
     };
-    return std::ranges::any_of(other.addressees, is_left) &&
+    return (leaves_an_addressee(urgent, other) || leaves_an_addressee(other, urgent)) &&
            std::ranges::none_of(other.targets, is_contested);
 }
 
 }  // namespace
 
-bool wins_in_doubt(const Submission& urgent, const Submission& other) {
-    return other.leaning != Leaning::protects && urgent.leaning != Leaning::opens;
-}
-
 bool takes_unit(const Submission& urgent, const Submission& other, NodeId unit) {
     return has(urgent.targets, unit) && !(has(urgent.bystanders, unit) && has(other.addressees, unit));
+}
+
+bool leaves_an_addressee(const Submission& one, const Submission& other) {
+    return std::ranges::any_of(other.addressees, [&](NodeId unit) { return has(one.bystanders, unit); });
 }
 
 bool takes_a_target(const Submission& urgent, const Submission& other) {
@@ -66,6 +66,8 @@ Passer Precedence::passer(const BookedCommand& urgent) const {
     const Duration error = dating_error(urgent.submission);
     if (urgent.submitted) {
         passer.given_from = line_.placed_at(urgent).value() - error;
+    } else {
+        passer.given_by = line_.began();
     }
     const bool may_be_retry = !is_first_try(urgent) && (urgent.progress.is_repeat || !urgent.progress.index);
     const std::optional<StoredEntry> stored =
@@ -76,64 +78,116 @@ Passer Precedence::passer(const BookedCommand& urgent) const {
     const Entry entry = open_entry(*passer.index, *stored);
     if (!urgent.submitted) {
         passer.given_from = log_.submitted_from(entry);
+        passer.given_by = passer.given_from
+                              ? std::nullopt
+                              : std::optional{std::min(line_.began(), log_.submitted_by(entry))};
     }
     if (may_be_retry) {
         const Instant stamped_by = log_.submitted_by({.index = entry.index, .stamp = entry.stamp});
         // If this console's id sent it so lately, an earlier boot did: no copy takes over as fast.
         const Duration head_start = tries_.is_own(entry) ? dating_error_max : Duration{};
         passer.tried_by = std::min(log_.submitted_by(entry) + error, stamped_by - head_start);
+        passer.tried_from = entry.index > log_.inherited ? given_between(entry).first : 0;
     }
     return passer;
 }
 
-// A wait is an upper bound. So it can make a command older than one that came before it, and it spares a
-// command that came first only if the urgent one has expired by it.
-bool Precedence::was_given_before(const BookedCommand& command, const Passer& passer) const {
-    const BookedCommand& urgent = passer.urgent;
+Precedence::Order Precedence::against_logged_try(const BookedCommand& command, const Passer& passer) const {
+    if (!passer.tried_by) {
+        return Order::older;
+    }
     const std::optional<Instant> given = line_.placed_at(command);
-    const bool may_guess = wins_in_doubt(urgent.submission, command.submission);
-    if (passer.tried_by && (given ? *passer.tried_by <= *given : !may_guess)) {
-        return false;
+    if (given >= passer.tried_by) {
+        return Order::newer;
     }
-    if (command.sequence > urgent.sequence && !may_guess && dating_error(command.submission) > Duration{}) {
-        return false;
-    }
-    if (command.sequence > urgent.sequence) {
-        return given && given < passer.given_from && !arrived_after(command.submission, urgent.submission) &&
-               is_dated(command.submission) && !line_.expired_on_its_way(command);
-    }
-    return !(line_.expired_on_its_way(urgent) && given > line_.placed_at(urgent).value() + dating_error_max);
+    const bool is_sure = given ? *given + dating_error_max < *passer.tried_by
+                               : command.taken_by && command.taken_by < passer.tried_from;
+    return is_sure ? Order::older : Order::in_doubt;
 }
 
-bool Precedence::is_older(const BookedCommand& command, const Passer& passer) const {
+// A wait that a client tells is only an upper bound, so it can put the order of arrival in doubt, and no
+// more.
+Precedence::Order Precedence::against_own_try(const BookedCommand& command, const Passer& passer) const {
     const BookedCommand& urgent = passer.urgent;
-    if (command.submission.targets.empty() || command.sequence == urgent.sequence ||
-        are_for_other_kinds(urgent.submission, command.submission)) {
-        return false;
+    const std::optional<Instant> given = line_.placed_at(command);
+    if (command.sequence < urgent.sequence) {
+        if (!urgent.submitted || given <= line_.placed_at(urgent).value() + dating_error_max) {
+            return Order::older;
+        }
+        return line_.expired_on_its_way(urgent) ? Order::newer : Order::in_doubt;
+    }
+    if (!given || given >= std::max(passer.given_from, passer.given_by) ||
+        arrived_after(command.submission, urgent.submission) || !is_dated(command.submission) ||
+        line_.expired_on_its_way(command)) {
+        return Order::newer;
+    }
+    const bool is_measured =
+        dating_error(command.submission) == Duration{} || command.submission.passed_marks;
+    return is_measured && passer.given_from ? Order::older : Order::in_doubt;
+}
+
+Precedence::Order Precedence::order_of(const BookedCommand& command, const Passer& passer) const {
+    const Submission& own = command.submission;
+    const BookedCommand& urgent = passer.urgent;
+    if (own.targets.empty() || command.sequence == urgent.sequence ||
+        are_for_other_kinds(urgent.submission, own)) {
+        return Order::newer;
+    }
+    if (const std::optional<bool> is_first = is_earlier(own.key_date, urgent.submission.key_date)) {
+        return *is_first ? Order::older : Order::newer;
     }
     if (const auto& passed = urgent.submission.passed_marks) {
         std::set<TryMark> marks;
         tries_.add_marks(command, marks);
-        return std::ranges::any_of(*passed, [&](TryMark mark) { return marks.contains(mark); });
+        const bool waited_here = !own.passed_marks && command.submitted &&
+                                 command.submitted < passer.given_from &&
+                                 against_logged_try(command, passer) == Order::older;
+        return waited_here || std::ranges::find_first_of(*passed, marks) != passed->end() ? Order::older
+                                                                                          : Order::newer;
     }
-    return command.progress.cancelled_by == urgent.progress.ticket || was_given_before(command, passer);
+    if (command.progress.cancelled_by == urgent.progress.ticket) {
+        return Order::older;
+    }
+    const Order order = std::min(against_logged_try(command, passer), against_own_try(command, passer));
+    if (order == Order::in_doubt && own.payload == urgent.submission.payload) {
+        return Order::newer;  // it makes no difference
+    }
+    return order == Order::in_doubt && own.needs_age ? Order::older
+                                                     : order;  // or its targets would refuse it
+}
+
+bool Precedence::is_older(const BookedCommand& command, const Passer& passer) const {
+    return order_of(command, passer) == Order::older;
 }
 
 std::vector<Passer> Precedence::passers_of(const BookedCommand& command) const {
+    return passers_where(command, Order::older);
+}
+
+std::vector<Passer> Precedence::possible_passers_of(const BookedCommand& command) const {
+    return passers_where(command, Order::in_doubt);
+}
+
+std::vector<Passer> Precedence::passers_where(const BookedCommand& command, Order order) const {
+    const Submission& own = command.submission;
     std::vector<Passer> passers;
     const std::optional<Instant> given = line_.placed_at(command);
-    const bool came_late = given < command.submitted && is_dated(command.submission);
+    bool is_within_wait = given < command.submitted && is_dated(own);
     for (const auto& [sequence, urgent] : book_.urgent() | std::views::reverse) {
         const bool came_first = sequence < command.sequence;
-        if (command.submission.targets.empty() ||
-            (came_first && (!came_late || (urgent->submitted && urgent->submitted <= given)))) {
+        is_within_wait = is_within_wait && !(came_first && urgent->submitted && urgent->submitted <= given);
+        const bool is_before_wait = came_first && !is_within_wait;
+        if (own.targets.empty() || (is_before_wait && !own.key_date)) {
             break;
         }
+        if (is_before_wait && !is_earlier(own.key_date, urgent->submission.key_date).value_or(false)) {
+            continue;
+        }
         const Passer next = passer(*urgent);
-        if (urgent->claim != Claim::none && is_older(command, next)) {
+        if (urgent->claim != Claim::none && order_of(command, next) == order) {
             passers.push_back(next);
-        } else if (came_first && !urgent->submitted && next.index && !(given < next.given_from)) {
-            break;
+        } else if (came_first && !urgent->submitted && next.index && given >= next.given_from) {
+            is_within_wait = false;
         }
     }
     return passers;

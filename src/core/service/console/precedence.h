@@ -10,7 +10,9 @@ struct Passer {
     const BookedCommand& urgent;
     std::optional<LogIndex> index;      // of whichever try the log has
     std::optional<Instant> tried_by;    // if that is another try: the latest time at which it was given
+    std::optional<Stamp> tried_from;    // and the earliest, in mesh time
     std::optional<Instant> given_from;  // the earliest time at which this one was given
+    std::optional<Instant> given_by;  // the latest, if it is of an earlier boot and that is all that is known
 };
 
 // The one rule of which commands an urgent one overtakes, and at which units. It reads only the book and the
@@ -25,9 +27,17 @@ public:
     [[nodiscard]] bool is_older(const BookedCommand& command, const Passer& passer) const;
     // All than which it is older, if their claims are not void. The newest is first.
     [[nodiscard]] std::vector<Passer> passers_of(const BookedCommand& command) const;
+    // Likewise, those of which nobody can tell. It follows them with no bound on its age, so that its targets
+    // carry it out only if that is safe.
+    [[nodiscard]] std::vector<Passer> possible_passers_of(const BookedCommand& command) const;
 
 private:
-    [[nodiscard]] bool was_given_before(const BookedCommand& command, const Passer& passer) const;
+    enum class Order : std::uint8_t { newer, in_doubt, older };
+
+    [[nodiscard]] Order order_of(const BookedCommand& command, const Passer& passer) const;
+    [[nodiscard]] Order against_logged_try(const BookedCommand& command, const Passer& passer) const;
+    [[nodiscard]] Order against_own_try(const BookedCommand& command, const Passer& passer) const;
+    [[nodiscard]] std::vector<Passer> passers_where(const BookedCommand& command, Order order) const;
 
     const CommandBook& book_;
     const WaitingLine& line_;
@@ -35,10 +45,9 @@ private:
     const Deduplicator& tries_;
 };
 
-// Whether the urgent command overtakes one that only may be older. A doubt must never cost a "close".
-[[nodiscard]] bool wins_in_doubt(const Submission& urgent, const Submission& other);
 // Whether the urgent command keeps the other from that unit. A zone's "sound" leaves its gates their "close".
 [[nodiscard]] bool takes_unit(const Submission& urgent, const Submission& other, NodeId unit);
+[[nodiscard]] bool leaves_an_addressee(const Submission& one, const Submission& other);
 [[nodiscard]] bool takes_a_target(const Submission& urgent, const Submission& other);
 
 }  // namespace emberline

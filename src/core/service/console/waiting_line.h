@@ -10,6 +10,10 @@ class WaitingLine {
 public:
     explicit WaitingLine(Pace pace) : pace_(pace) {}
 
+    // Commands of earlier boots were given before the first time that it is told.
+    void note_time(Instant now) { began_ = std::min(began_, now); }
+    [[nodiscard]] Instant began() const { return began_; }
+
     void add(BookedCommand& command);
     void remove(BookedCommand& command);
     // Moves its submission later, and its expiry with it. It need not be in the line.
@@ -36,6 +40,7 @@ private:
     };
 
     Pace pace_;
+    Instant began_ = Instant::max();
     std::set<BookedCommand*, UrgentFirst> turns_;
     std::set<BookedCommand*> too_late_;
     std::map<std::pair<Instant, Ticket>, BookedCommand*> expiries_;

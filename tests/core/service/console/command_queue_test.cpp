@@ -216,17 +216,6 @@ TEST(CommandQueue, AnUrgentCommandThatExpiredOnItsWayCancelsOnlyWhatHasWaitedAsL
     EXPECT_EQ(console.state(later), queued);
 }
 
-TEST(CommandQueue, AnUrgentCommandThatMayHaveWaitedAtABrokerTellsTheSenderThatItOvertakes) {
-    ConsoleRig console;
-    const Ticket close = console.submit(lasting("close", {gate}));
-    const Ticket open =
-        console.submit({.payload = bytes_of("open"), .urgent = true, .targets = {gate}, .waited = 20s});
-    console.admit();
-    console.stamp();
-    EXPECT_EQ(console.state(close), cancelled);
-    EXPECT_EQ(console.progress(close).cancelled_by, open);
-}
-
 TEST(CommandQueue, AnUrgentCommandTakesOnlyItsOwnTargetsFromAnOlderOne) {
     ConsoleRig console;
     const Ticket open = console.submit(lasting("open", {gate, siren}));

@@ -20,9 +20,12 @@ std::vector<NodeId> targets_of(const Entry& entry) {
     return members;
 }
 
+// With plain keys the order can be in doubt, and then only a command that needs its age is held back.
+enum class Keys : std::uint8_t { plain, dated };
+
 class Incident {
 public:
-    explicit Incident(Seed seed) : random_(seed) {
+    Incident(Seed seed, Keys keys) : random_(seed), keys_(keys) {
         for (std::uint16_t number = 0; number <= consoles; ++number) {  // the last only joins at the end
             ConsoleRig& rig = desks_.emplace_back(number).rig;
             rig.date_of = [](const Entry& entry) { return Instant{entry.stamp * stamp_tick}; };
@@ -58,6 +61,7 @@ private:
     struct Command {
         Submission submission;
         std::size_t home = 0;
+        Instant given;
         Ticket ticket = 0;
         bool was_retried = false;
         bool is_on_record = false;  // its console has had the chance to tell the log what it overtook
@@ -127,7 +131,11 @@ private:
             }
         }
         submission.zone = choice < 7 ? "" : "north";
-        Command& command = commands_.emplace_back(Command{submission, desk});
+        submission.needs_age = keys_ == Keys::plain;
+        submission.key_date = keys_ == Keys::dated
+                                  ? std::optional{KeyDate{static_cast<std::uint32_t>(desk), number}}
+                                  : std::nullopt;
+        Command& command = commands_.emplace_back(Command{submission, desk, now_});
         submission.first_try = random_.chance(0.5);
         note("{} takes {}: urgent {}, address {}, first try {}", desk, number, submission.urgent, choice + 1,
              submission.first_try);
@@ -154,6 +162,7 @@ private:
             !home.progress(command.ticket).cancelled_by) {
             note("{} is passed {}", desk, number);
             Submission passed = command.submission;
+            passed.waited = now_ - command.given;
             passed.passed_marks = home.queue().offer(command.ticket);
             give(desk, number, passed);
         }
@@ -294,6 +303,7 @@ private:
     }
 
     Random random_;
+    Keys keys_;
     Instant now_{100s};
     std::deque<Desk> desks_;
     ConsoleRig reader_{9, NodeId{9}};
@@ -302,12 +312,20 @@ private:
     std::vector<StoredEntry> log_;
 };
 
-TEST(CountermandModel, NoOlderCommandFollowsAnUrgentOneAndEachReachesItsOtherTargets) {
+void play_incidents(Keys keys) {
     for (std::uint64_t seed = 1; seed <= 1000; ++seed) {
-        Incident incident{Seed{seed}};
+        Incident incident{Seed{seed}, keys};
         incident.play();
-        ASSERT_FALSE(HasFailure()) << "seed " << seed << "\n" << incident.story;
+        ASSERT_FALSE(testing::Test::HasFailure()) << "seed " << seed << "\n" << incident.story;
     }
+}
+
+TEST(CountermandModel, NoOlderCommandFollowsAnUrgentOneAndEachReachesItsOtherTargets) {
+    play_incidents(Keys::plain);
+}
+
+TEST(CountermandModel, NorWithDatedKeysWhateverItsWords) {
+    play_incidents(Keys::dated);
 }
 
 }  // namespace

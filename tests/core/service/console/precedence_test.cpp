@@ -22,6 +22,7 @@ Submission keyed(char digit, Submission submission) {
 
 Submission after(Duration wait, Submission submission) {
     submission.waited = wait;
+    submission.needs_age = submission.payload == bytes_of("open");  // as its host finds
     return submission;
 }
 
@@ -77,6 +78,24 @@ TEST(Precedence, OpenBugAndWhatCameAfterThatButBeforeItself) {
     expect_open_bug([] { EXPECT_EQ(fate_before_an_undated_one(0s), cancelled); });
 }
 
+TEST(Precedence, OneInDoubtThatTheLogNamesIsCancelledOnlyWhereTheUrgentOneReaches) {
+    ConsoleRig rig;
+    ConsoleRig other{1, NodeId{2}};
+    Submission both = keyed('1', lasting("open", {gate, siren}));
+    both.expiry = expiry_default;
+    other.submit(both);
+    other.submit(urgent("close", {gate}));
+    other.admit();
+    const Ticket older = rig.submit(both);
+    rig.queue().on_timer(rig.now += expiry_default);
+    ASSERT_EQ(rig.state(older), in_doubt);
+    rig.deliver(other.stamp_entry());
+    rig.admit();
+    ASSERT_EQ(rig.state(older), unsent);
+    EXPECT_THAT(rig.console->book().find(older)->progress.receipts,
+                ElementsAre(Receipt{gate, ReceiptState::cancelled}, Receipt{siren}));
+}
+
 TEST(Precedence, AZonesSoundLeavesItsGatesTheirClose) {
     ConsoleRig rig;
     Submission close = to_north(lasting("close", {gate, siren}));
@@ -90,6 +109,70 @@ TEST(Precedence, AZonesSoundLeavesItsGatesTheirClose) {
     const Entry entry = open_entry(2, rig.stamp_entry());
     EXPECT_THAT(entry.zone.value().except, ElementsAre());
     EXPECT_THAT(entry.passed_by, ElementsAre());
+}
+
+TEST(Precedence, AndTheRetryOfThatCloseThoughTheZoneHasAThirdKind) {
+    ConsoleRig rig;
+    ConsoleRig other{1, NodeId{2}};
+    Submission close = keyed('1', to_north(lasting("close", {gate, siren, NodeId{6}})));
+    Submission sound = to_north(urgent("sound", close.targets));
+    close.addressees = sound.bystanders = {gate};
+    close.bystanders = sound.addressees = {siren};
+    rig.submit(close);
+    rig.submit(sound);
+    rig.admit();
+    other.deliver(rig.stamp_entry());
+    EXPECT_EQ(other.state(other.submit(close)), queued);
+}
+
+TEST(Precedence, SoDoesASoundToTheSirensAlone) {
+    ConsoleRig rig;
+    Submission close = to_north(lasting("close", {gate}));
+    close.addressees = {gate};
+    for (std::uint16_t unit = 10; unit < 20; ++unit) {
+        close.targets.push_back(close.bystanders.emplace_back(NodeId{unit}));
+    }
+    Submission sound = urgent("sound", close.bystanders);
+    sound.addressees = sound.targets;
+    const Ticket ticket = rig.submit(close);
+    rig.submit(sound);
+    EXPECT_EQ(rig.state(ticket), queued);
+}
+
+TEST(Precedence, BehindALongLogTheLaterUrgentOneGoesFirstAndTheRestOfTheOlderFollows) {
+    ConsoleRig rig;
+    Submission later = keyed('2', urgent("open", {gate}));
+    later.first_try = true;
+    rig.submit(to_north(urgent("close", {gate, siren})));
+    rig.submit(later);
+    rig.log.tip.index = 400;
+    rig.admit();
+    EXPECT_FALSE(rig.queue().has_next());
+    rig.queue().on_timer(rig.now += 3s);
+    ASSERT_THAT(open_entry(401, rig.stamp_entry()).targets, ElementsAre(gate));
+    EXPECT_THAT(open_entry(402, rig.stamp_entry()).zone.value().except, ElementsAre(gate));
+}
+
+TEST(Precedence, AnOpenFromBeforeARestartFollowsNoUrgentOneThatOutlivedIt) {
+    ConsoleRig rig;
+    rig.submit(urgent("close", {gate}));
+    rig.boot();
+    rig.queue().set_mesh_time(rig.now += 10s, 0, 0);
+    rig.now += 10s;
+    EXPECT_EQ(rig.state(rig.submit(after(30s, lasting("open", {gate})))), cancelled);
+    EXPECT_EQ(rig.state(rig.submit(after(5s, lasting("open", {gate})))), queued);
+}
+
+TEST(Precedence, APassedOneOvertakesWhatTheHeirTookBeforeItWasGiven) {
+    ConsoleRig rig;
+    const Ticket older = rig.submit(lasting("open", {gate}));
+    rig.now += 10s;
+    const Ticket newer = rig.submit(lasting("stop", {gate}));
+    Submission close = after(5s, urgent("close", {gate}));
+    close.passed_marks.emplace();
+    rig.submit(close);
+    EXPECT_EQ(rig.state(older), cancelled);
+    EXPECT_EQ(rig.state(newer), queued);
 }
 
 TEST(Precedence, NoRoutineCommandPassesAHeldOneToAZoneThatItsTargetMayJoin) {

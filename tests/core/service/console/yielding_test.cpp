@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "core/support/console_rig.h"
-#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -45,8 +44,7 @@ TEST_F(Yielding, TheNewerCountsBehindAnOlderOneThatWasRetriedAfterIt) {
     give(far, "1");
     give(near, "2");
     give(near, "1");
-    const Verdict verdict = verdict_of_near_behind_far();
-    expect_open_bug([&] { EXPECT_EQ(verdict, Verdict::applies); });
+    EXPECT_EQ(verdict_of_near_behind_far(), Verdict::applies);
 }
 
 }  // namespace

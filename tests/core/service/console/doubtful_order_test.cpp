@@ -1,0 +1,110 @@
+// Nobody can tell whether a command is older than an urgent one, unless their keys do.
+#include <gmock/gmock.h>
+
+#include "core/support/console_rig.h"
+
+namespace emberline {
+namespace {
+
+using namespace std::chrono_literals;
+using enum CommandState;
+
+constexpr NodeId pump{4};
+constexpr NodeId valve{5};
+
+Submission dated(std::uint64_t ms, Submission submission, std::uint32_t clock = 7) {
+    submission.key_date = KeyDate{clock, ms};
+    submission.retry_key = dated_key(*submission.key_date, {}, 0);
+    return submission;
+}
+
+void expect_it_follows_with_no_age(ConsoleRig& rig, Ticket ticket) {
+    rig.admit();
+    rig.stamp();
+    ASSERT_EQ(rig.state(ticket), queued);
+    EXPECT_EQ(open_entry(2, rig.stamp_entry()).waited_s, waited_unknown);
+}
+
+TEST(DoubtfulOrder, AWaitThatMayBeOverstatedCostsACommandOnlyItsAge) {
+    ConsoleRig rig;
+    rig.submit(urgent("drain", {pump}));
+    rig.now += 5s;
+    Submission fill = lasting("fill", {pump});
+    fill.waited = 20s;
+    expect_it_follows_with_no_age(rig, rig.submit(fill));
+}
+
+TEST(DoubtfulOrder, SoDoesTheUrgentOnesOwnWait) {
+    ConsoleRig rig;
+    const Ticket fill = rig.submit(lasting("fill", {pump}));
+    Submission open = lasting("open", {pump});
+    open.needs_age = true;
+    const Ticket unsafe = rig.submit(open);
+    Submission drain = urgent("drain", {pump});
+    drain.waited = 20s;
+    const Ticket passer = rig.submit(drain);
+    expect_it_follows_with_no_age(rig, fill);
+    EXPECT_EQ(rig.state(unsafe), cancelled);
+    EXPECT_EQ(rig.progress(unsafe).cancelled_by, passer);
+}
+
+TEST(DoubtfulOrder, AQuickRetryFromAnotherConsoleCancelsNothing) {
+    ConsoleRig first{1, NodeId{1}};
+    ConsoleRig rig{2, NodeId{2}};
+    Submission drain = urgent("drain", {pump});
+    drain.retry_key = "9f1c2d3e-aaaa-4bbb-8ccc-000000000001";
+    first.submit(drain);
+    first.admit();
+    rig.logged_by = rig.now + 1s;
+    rig.now += 300ms;
+    const Ticket fill = rig.submit(lasting("fill", {pump}));
+    rig.submit(drain);
+    rig.deliver(first.stamp_entry());
+    rig.admit();
+    rig.stamp();
+    EXPECT_EQ(rig.state(fill), pending);
+}
+
+TEST(KeyDate, HoldsOnlyForTheWordsThatItWasMadeFor) {
+    const KeyDate date{0xfe'dc'ba'98, 0x123'4567'89ab};
+    const std::string key = dated_key(date, {"open", "gate-4"}, 99);
+    EXPECT_EQ(date_of_key(key, {"open", "gate-4"}), date);
+    EXPECT_FALSE(date_of_key(key, {"close", "gate-4"}));
+    EXPECT_FALSE(date_of_key(key, {"open", "gate-5"}));
+    EXPECT_FALSE(date_of_key(key, {"open", "gate-4", true}));
+    EXPECT_FALSE(date_of_key("9f1c2d3e-aaaa-4bbb-8ccc-000000000001", {"open", "gate-4"}));
+}
+
+TEST(KeyDate, ARetryIsOlderThanTheUrgentOneThatWasRetriedBeforeIt) {
+    ConsoleRig rig;
+    rig.admit();
+    rig.submit(dated(20, urgent("drain", {pump})));
+    rig.deliver(rig.stamp_entry());
+    rig.sync();
+    rig.boot();
+    EXPECT_EQ(rig.console->book()
+                  .find(rig.submit(dated(10, lasting("fill", {pump}))))
+                  ->progress.receipts.front()
+                  .state,
+              ReceiptState::cancelled);
+    EXPECT_EQ(rig.state(rig.submit(dated(30, lasting("fill", {pump})))), queued);
+    EXPECT_EQ(rig.state(rig.submit(dated(10, lasting("fill", {pump}), 8))), queued);
+}
+
+TEST(KeyDate, AThirdConsoleLearnsThatFromTheLog) {
+    ConsoleRig second{1, NodeId{1}};
+    ConsoleRig third{2, NodeId{2}};
+    second.admit();
+    third.admit();
+    second.submit(dated(20, urgent("drain", {pump})));
+    third.submit(dated(10, lasting("fill", {pump, valve})));
+    EXPECT_FALSE(third.queue().has_next());
+    third.deliver(second.stamp_entry());
+    third.be_heard();
+    const Entry rest = third.deliver(third.stamp_entry());
+    EXPECT_EQ(rest.verdict, Verdict::applies);
+    EXPECT_THAT(rest.targets, testing::ElementsAre(valve));
+}
+
+}  // namespace
+}  // namespace emberline
