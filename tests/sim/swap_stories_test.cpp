@@ -1,5 +1,6 @@
 // A gate is swapped, and must be able to check every command that an unswapped one could.
 #include "sim/zone_story.h"
+#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -38,6 +39,16 @@ protected:
         revoke();
         swap();
         mesh.run_for(60s);
+    }
+
+    void outlast_tickets() {
+        Mesh::Label last{};
+        for (std::size_t count = 0; count < history_commands_max + 100; ++count) {
+            const std::string text = std::to_string(count);
+            last = mesh.submit(console, {.payload = {text.begin(), text.end()}, .expiry = std::nullopt});
+        }
+        ASSERT_TRUE(mesh.run_until([&] { return mesh.submitted().at(last).accepted_at.has_value(); }, 600s));
+        send({});
     }
 
     service::Reading own_reading(LogIndex index) {
@@ -149,13 +160,7 @@ TEST_F(SwapStory, ItSignsOnceForCommandsWhoseTicketsItHasForgotten) {
         const Mesh::Label label = queue_for_gate();
         ASSERT_TRUE(mesh.run_until([&] { return mesh.submitted().at(label).accepted_at.has_value(); }, 60s));
     }
-    Mesh::Label last{};
-    for (std::size_t count = 0; count < history_commands_max + 100; ++count) {
-        const std::string text = std::to_string(count);
-        last = mesh.submit(console, {.payload = {text.begin(), text.end()}, .expiry = std::nullopt});
-    }
-    ASSERT_TRUE(mesh.run_until([&] { return mesh.submitted().at(last).accepted_at.has_value(); }, 600s));
-    send({});
+    outlast_tickets();
     restart(console);
     const std::vector<LogIndex> before = binding(gate);
     revoke_and_swap();
@@ -164,6 +169,17 @@ TEST_F(SwapStory, ItSignsOnceForCommandsWhoseTicketsItHasForgotten) {
     const LogIndex delivered = mesh.status(console).delivered;
     restart(console);
     EXPECT_EQ(mesh.status(console).delivered, delivered);
+}
+
+TEST_F(SwapStory, OpenBugAndForThoseThatAnEarlierReleaseSent) {
+    const LogIndex close = tell_gate();
+    outlast_tickets();
+    mesh.crash(console);
+    ASSERT_EQ(mesh.host(console).disk().folder.records.erase("proof/own-runs"), 1U);
+    mesh.boot(console);
+    mesh.run_for(30s);
+    revoke_and_swap();
+    expect_open_bug([&] { EXPECT_THAT(binding(gate), ElementsAre(close)); });
 }
 
 class SeededSwapStory : public SwapStory, public testing::WithParamInterface<std::uint64_t> {};
