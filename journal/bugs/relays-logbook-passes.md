@@ -2,6 +2,8 @@
 
 **Found by** the tester of the operator's tools. The id had once been a console.
 
-**Cause,** as read. `read_logbook_head` does not check the role.
+**Cause.** `read_logbook_head` does not check the role.
 
-**Open.** No fix has been tried.
+**Fix.** A logbook accounts for no command from before its first note of a start, and a relay's has none.
+
+**Test.** `test_a_logbook_with_no_notes_does_not_pass_for_its_consoles`.

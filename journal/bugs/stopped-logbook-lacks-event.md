@@ -2,6 +2,8 @@
 
 **Found by** the tester of the operator's tools. The kill came within 2 s of the event and a sign-off.
 
-**Cause,** as read. `saved_notes` adds the book's commands, but not the node's events.
+**Cause.** `saved_notes` adds the book's commands, but not the node's events.
 
-**Open.** No fix has been tried.
+**Fix.** The export adds the saved events after the notebook's last.
+
+**Test.** `test_the_logbook_of_a_killed_console_has_each_event_that_it_saved`.

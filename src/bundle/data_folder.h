@@ -14,9 +14,15 @@ struct DataFolder {
     void install();
 
     std::filesystem::path bundle_path;
+    std::filesystem::path data_path;
     Bundle bundle;
     Store store;
     bool has_noted_founding = false;
+    bool has_marks = false;
 };
+
+// Where the node of that bundle last ran. Nothing under release 3.0.0 or before, or if the bundle is
+// read-only.
+[[nodiscard]] std::optional<std::filesystem::path> last_data_folder(const std::filesystem::path& bundle);
 
 }  // namespace emberline

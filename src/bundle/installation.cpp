@@ -175,6 +175,11 @@ void require_whole_bundle(const fs::path& source) {
     }
 }
 
+bool is_in_predecessor_of(const fs::path& source, const fs::path& folder) {
+    const std::optional<NodeConfig> installed = config_in(folder);
+    return installed && installed->mesh == read_bundle(source).predecessor;
+}
+
 bool is_in_mesh_of(const fs::path& source, const fs::path& folder) {
     const std::optional<NodeConfig> installed = config_in(folder);
     return installed && installed->mesh == read_bundle(source).config.mesh;

@@ -15,6 +15,8 @@ std::optional<std::filesystem::path> keep_other_bundle(const std::filesystem::pa
 
 // Whether `folder` holds a bundle of the same mesh as `source`.
 [[nodiscard]] bool is_in_mesh_of(const std::filesystem::path& source, const std::filesystem::path& folder);
+[[nodiscard]] bool is_in_predecessor_of(const std::filesystem::path& source,
+                                        const std::filesystem::path& folder);
 
 // Whose log is in `data`. That folder says so itself; the bundle in `folder` is asked only if its seal is
 // lost. Nothing if it has no log. Throws InputError if neither can tell.

@@ -56,16 +56,23 @@ void try_to_mark(const fs::path& folder, std::uint64_t number) {
     }
 }
 
+std::uint64_t number_of_birth(const fs::path& bundle) {
+    return Random{Seed{birth_of_file(bundle)}}.next();
+}
+
+std::uint64_t number_of_bundle(const fs::path& bundle) {
+    return marked_in(bundle).value_or(0) ^ number_of_birth(bundle);
+}
+
 std::uint64_t number_of_card(const fs::path& bundle, const fs::path& data) {
-    const std::uint64_t birth = Random{Seed{birth_of_file(bundle)}}.next();
     if (const std::optional<std::uint64_t> kept = marked_in(data)) {
-        try_to_mark(bundle, *kept ^ birth);
+        try_to_mark(bundle, *kept ^ number_of_birth(bundle));
         return *kept;
     }
     if (!marked_in(bundle)) {
         try_to_mark(bundle, fresh_number());
     }
-    const std::uint64_t drawn = marked_in(bundle).value_or(0) ^ birth;
+    const std::uint64_t drawn = number_of_bundle(bundle);
     try_to_mark(data, drawn);
     return drawn;
 }
@@ -86,6 +93,17 @@ std::uint64_t number_of_board(const fs::path& serial) {
 
 InstallationNonce installation_nonce(const fs::path& bundle, const fs::path& data, const fs::path& serial) {
     return static_cast<InstallationNonce>(number_of_card(bundle, data) ^ number_of_board(serial));
+}
+
+bool save_installation_nonce(const fs::path& bundle, const fs::path& data) {
+    if (!marked_in(data)) {
+        try_to_mark(data, number_of_bundle(bundle));
+    }
+    return marked_in(data).has_value();
+}
+
+bool has_been_started(const fs::path& bundle) {
+    return marked_in(bundle).has_value();
 }
 
 bool may_share_nonce(const fs::path& bundle, const fs::path& data, const fs::path& serial) {

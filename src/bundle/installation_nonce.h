@@ -17,6 +17,11 @@ inline constexpr const char* board_serial_file = "/proc/device-tree/serial-numbe
                                                    const std::filesystem::path& data,
                                                    const std::filesystem::path& serial = board_serial_file);
 
+// For a start at which neither folder took its mark. Call it before the data folder takes anything else.
+// True once that folder has the mark.
+bool save_installation_nonce(const std::filesystem::path& bundle, const std::filesystem::path& data);
+[[nodiscard]] bool has_been_started(const std::filesystem::path& bundle);  // false if it cannot tell
+
 // Whether a copy of this card could have the same nonce: the card has run before, and the board has no
 // serial. Ask before installation_nonce(), which marks the card.
 [[nodiscard]] bool may_share_nonce(const std::filesystem::path& bundle, const std::filesystem::path& data,

@@ -2,8 +2,10 @@
 
 #include <nlohmann/json.hpp>
 
+#include "bundle/data_folder.h"
 #include "bundle/handover.h"
 #include "bundle/installation.h"
+#include "bundle/installation_nonce.h"
 #include "cli/commands.h"
 #include "cli/operate/log_file.h"
 #include "core/base/names.h"
@@ -80,10 +82,30 @@ std::optional<NodeConfig> require_no_lost_entries(const InstallOptions& options,
     return owner;
 }
 
+// A node can run with any --data, so that no folder lies beside its bundle does not mean that it has none.
+void require_none_lost_elsewhere(const InstallOptions& options, const std::filesystem::path& beside,
+                                 Output& output) {
+    if (!is_in_predecessor_of(options.source, options.folder)) {
+        return;
+    }
+    if (const std::optional<std::filesystem::path> data = last_data_folder(options.folder)) {
+        if (*data != beside) {
+            require_no_lost_entries(options, *data, output);
+        }
+    } else if (has_been_started(options.folder) && !exists(beside) && kept_data_folders(beside).empty()) {
+        throw InputError(fmt::format(
+            "cannot tell whether this unit has entries that the successor lacks: its node has run, but {0} "
+            "does not exist. Make that a link to its data folder. To go ahead unchecked, make it an empty "
+            "folder",
+            printable(beside.string())));
+    }
+}
+
 ExitCode run_install(const InstallOptions& options, Output& output) {
     require_whole_bundle(options.source);
     const auto data = weakly_canonical((absolute(options.folder) / ".." / "data").lexically_normal());
     const std::optional<NodeConfig> predecessor = require_no_lost_entries(options, data, output);
+    require_none_lost_elsewhere(options, data, output);
     // An earlier successor of the same mesh may have been installed here.
     if (!is_in_mesh_of(options.source, options.folder)) {
         for (const std::filesystem::path& earlier : kept_data_folders(data)) {

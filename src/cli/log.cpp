@@ -113,7 +113,7 @@ void add_export(Command command) {
             output.note("A relay keeps no times of day and no receipts. For those, export at a console.");
         }
         // A folder that has lost all looks like that of a mesh with no command yet.
-        const bool is_unsure = count == 0 && !log.is_caught_up;
+        const bool is_unsure = log.is_lagging() || (count == 0 && !log.is_caught_up);
         const bool lacks_end = is_unsure || log.known >= log.first + count;
         const bool complete = log.first == 1 && !lacks_end;
         const char* const doubt = is_unsure ? ". The mesh may have more: export at another node."

@@ -68,7 +68,7 @@ def test_an_unsent_command_outlasts_a_kill_and_the_consoles_memory_of_it(strande
                console.call("GET", f"/v1/commands/{close['ticket']}", stale="true").status == 404)
     console.stop()
     console.start()
-    cli("timeline", console.data, "--out", "all.csv")
+    assert "No console had caught up" in cli("timeline", console.data, "--out", "all.csv", code=4).stdout
     assert cells(rows_of(tmp_path / "all.csv"), "command", "text", "outcome").count(("close", "not sent")) == 1
 
 
@@ -129,7 +129,8 @@ def test_wrong_files_are_refused_and_doubts_are_named(lone_console, cli, tmp_pat
     def dated(entry, second, clock=1):
         return {**entry, "time": f"2027-01-05T13:36:{second}Z", "time_clock": clock, "time_estimated": False}
 
-    notes = [{**head[1], "id": text, "text": text, "time": f"2027-01-05T13:36:{second}Z", "after": after}
+    note = {**head[1], "outcome": "resumed"}
+    notes = [{**note, "id": text, "text": text, "time": f"2027-01-05T13:36:{second}Z", "after": after}
              for text, second, after in [("c", 25, 0), ("b", 20, 2), ("a", 20, 1)]]
     write("whole.logbook", [head[0], *notes, dated(one, 10), dated(two, 20), dated(three, 30), end])
     assert "differ by 40 s" in merged([dated(one, 50, clock=2)], 4)

@@ -76,7 +76,7 @@ LogExtent LogExport::add_all(const NodeTarget& node, LogRange range) {
     range.stale =
         range.stale || is_logbook;  // a cut-off console has the most to tell, and others have the log
     const LogExtent log = read_log(node, range, output_, std::bind_front(&LogExport::add, this));
-    file_.out() << (is_logbook ? to_line({{"newest_index", log.known}}) : "");
+    file_.out() << (is_logbook ? to_line({{"newest_index", log.known}, {"lagging", log.is_lagging()}}) : "");
     return log;
 }
 

@@ -159,7 +159,8 @@ LogExtent extent_in(const nlohmann::json& status) {
             .known = status.at("newest_index"),
             .is_refilling = status.at("entries_missing") > 0,
             .is_console = status.at("role") == "console",
-            .is_caught_up = status.value("caught_up", true)};
+            .is_caught_up = status.value("caught_up", true),
+            .is_running = true};
 }
 
 LogExtent extent_of(const SavedLog& log, const NodeConfig& config) {
@@ -224,7 +225,7 @@ LogExtent read_saved_log(StoppedNode& folder, const LogRange& range, Output& out
     const LogIndex last = log.delivered();
     WriteQueue unsaved;
     if (range.after_hash ? first - 1 > last || log.entry(first - 1).hash != range.after_hash
-                         : !SharedPast{recovered.records, unsaved}.includes(first - 1)) {
+                         : range.from && !SharedPast{recovered.records, unsaved}.includes(first - 1)) {
         throw CommandFailure(ExitCode::negative,
                              fmt::format("that node may have another entry {} than was shown", first - 1));
     }

@@ -1,12 +1,14 @@
 #include "cli/operate/logbook_head.h"
 
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "bundle/names_file.h"
 #include "cli/operate/log_source.h"
 #include "cli/operate/stopped_node.h"
 #include "core/base/names.h"
 #include "core/service/console/command_book.h"
+#include "core/service/event/saved_events.h"
 #include "core/service/read/transfer.h"
 #include "daemon/logbook/notebook.h"
 
@@ -17,6 +19,7 @@ std::string running_notes(const NodeTarget& node, Document& head) {
     const nlohmann::json status = node.ask("GET", "/v1/status");
     head["mesh"] = status.at("mesh");
     head["console"] = status.at("node");
+    head["inherited"] = status.at("inherited");
     const nlohmann::json in_force = node.ask("GET", "/v1/orders");
     head["orders_through"] = in_force.at("whole") == true ? status.at("delivered").get<LogIndex>() : 0;
     for (const char* const kind : {"orders", "enrolments"}) {
@@ -31,7 +34,8 @@ std::string running_notes(const NodeTarget& node, Document& head) {
     for (const nlohmann::json& command :
          node.ask_lines(fmt::format("/v1/commands?open&limit={}", commands_known_max))) {
         const std::string state = command.at("state");
-        if (!is_settled(from_name<CommandState>(state, command_state_names).value())) {
+        if (!is_settled(from_name<CommandState>(state, command_state_names).value()) &&
+            is_for_units(command)) {
             notes += to_line(command_note(now, command));
         }
     }
@@ -41,6 +45,19 @@ std::string running_notes(const NodeTarget& node, Document& head) {
     return notes;
 }
 
+// The node saves an event at once, and its note some seconds later.
+void note_last_events(const Records& records, const Directory& units, Notebook& notebook) {
+    WriteQueue never_saved;
+    const SavedEvents heard{heard_events_prefix, records, never_saved, Instant{}};
+    const auto items = heard.items() | std::views::values;
+    const auto is_noted = [&](const SavedEvents::Item& item) { return item.cursor == notebook.last_event(); };
+    const NoteTime end = notebook.latest_running();
+    for (auto item = std::ranges::find_if(items | std::views::reverse, is_noted).base(); item != items.end();
+         ++item) {
+        notebook.note_event(end, {(*item).at({}), (*item).cursor}, units.name_of((*item).event.unit));
+    }
+}
+
 std::string saved_notes(const NodeTarget& node, Document& head) {
     StoppedNode folder{node.bundle().value(), node.data()};
     const NodeConfig& config = folder.bundle.config;
@@ -48,6 +65,7 @@ std::string saved_notes(const NodeTarget& node, Document& head) {
     const SavedLog log{config, recovered, folder.store};
     head["mesh"] = hex_name(config.mesh);
     head["console"] = config.id;
+    head["inherited"] = config.inheritance.entries;
     head["orders_through"] = log.first_index() == 1 ? log.delivered() : 0;
     head["orders"] = log.orders_in_force();
 
@@ -60,6 +78,7 @@ std::string saved_notes(const NodeTarget& node, Document& head) {
             notebook.note_command(notebook.last_running(), command_document(config, report, log.roster()));
         }
     }
+    note_last_events(recovered.records, log.roster().directory(), notebook);
     notebook.note_any_kill();
     std::string notes;
     for (std::uint64_t number = 1; number <= notebook.size(); ++number) {

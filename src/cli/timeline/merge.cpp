@@ -15,8 +15,8 @@
 namespace emberline {
 namespace {
 
-constexpr std::chrono::seconds skew_max{5};  // each time is right to about 2 s
-constexpr LogIndex clock_check_interval = 1000;
+constexpr std::chrono::seconds skew_max{5};        // each time is right to about 2 s
+constexpr std::chrono::seconds step_back_max{20};  // the log is in the order of stamps, whose leads differ
 
 bool has_exact_time(const LogLine& line) {
     return line.record && !line.record->time.empty() && !line.record->estimated;
@@ -26,6 +26,10 @@ std::chrono::seconds unix_time(const std::string& text) {
     std::tm parts{};
     ::strptime(text.c_str(), "%FT%TZ", &parts);
     return std::chrono::seconds{::timegm(&parts)};
+}
+
+bool differ(const std::string& time, const std::string& other) {
+    return !other.empty() && time != other && abs(unix_time(time) - unix_time(other)) > skew_max;
 }
 
 // Nodes that can judge an entry agree, and the others say that they cannot.
@@ -152,7 +156,8 @@ LogLine TimelineMerge::combine(Sources& here, Sources& agreeing) {
     std::erase_if(here, [&](TimelineSource* source) {
         const bool may_add =
             !has_exact_time(line) || line.entry.verdict == Verdict::unknown ||
-            line.entry.index % clock_check_interval == 1 || !source->mentions(R"("receipts":null)") ||
+            differ(line.record.value().time, source->exact_time()) ||
+            !source->mentions(R"("receipts":null)") ||
             (line.entry.verdict == Verdict::unproven && !source->mentions(R"("verdict":"unproven")"));
         if (may_add || !source->mentions(cursor)) {
             const LogLine other = source->entry();
@@ -180,6 +185,37 @@ void TimelineMerge::compare_clocks(const LogLine& one, const LogLine& other) {
     }
 }
 
+void TimelineMerge::follow_time(const LogLine& line) {
+    if (has_exact_time(line) && !first_fork_ && !first_step_back_) {
+        const std::chrono::seconds time = unix_time(line.record.value().time);
+        if (time < latest_time_ - step_back_max) {
+            first_step_back_ = line.entry.index;
+        }
+        latest_time_ = std::max(latest_time_, time);
+    }
+}
+
+// A logbook with the sender's id may have been exported earlier, or be that of another disk or unit.
+void TimelineMerge::note_sender(const LogLine& line, const Sources& agreeing) {
+    const Entry& entry = line.entry;
+    const EntryRecord record = line.record.value_or(EntryRecord{});
+    const auto was_kept_then = [&](const TimelineSource* source) {
+        const SourceHead& head = source->head();
+        if (head.console != entry.console || head.notes_begin.empty()) {
+            return false;
+        }
+        const std::string own_time = source->exact_time();
+        const std::string& time = own_time.empty() ? record.time : own_time;
+        return !record.receipts.empty() || time >= head.notes_begin ||
+               (!time.empty() && !differ(time, head.notes_begin));
+    };
+    const bool lacks_receipts = record.receipts.empty() && (entry.zone || !entry.targets.empty()) &&
+                                entry.verdict != Verdict::repeat && entry.verdict != Verdict::forged;
+    if (lacks_receipts || std::ranges::none_of(agreeing, was_kept_then)) {
+        unaccounted_.try_emplace(entry.console, entry.index, entry.index).first->second.second = entry.index;
+    }
+}
+
 std::optional<TimelineRow> TimelineMerge::row_of(const LogLine& line, const Sources& agreeing,
                                                  bool is_forked) {
     const LogIndex index = line.entry.index;
@@ -187,7 +223,7 @@ std::optional<TimelineRow> TimelineMerge::row_of(const LogLine& line, const Sour
     std::vector<std::string_view> names;
     for (const TimelineSource* const source : agreeing) {
         if (const SourceHead& head = source->head();
-            head.orders.contains(index) || index <= head.orders_through) {
+            head.orders.contains(index) || (index > head.inherited && index <= head.orders_through)) {
             is_in_force = is_in_force == true || head.orders.contains(index);
         }
         names.push_back(source->name());
@@ -199,7 +235,7 @@ std::optional<TimelineRow> TimelineMerge::row_of(const LogLine& line, const Sour
         row->console_name = units.label_of(row->console).name;
     }
     if (row && row->kind == "command") {
-        senders_.insert(row->console);
+        note_sender(line, agreeing);
     }
     if (row && is_forked) {
         row->detail =
@@ -218,6 +254,7 @@ std::vector<std::string> TimelineMerge::run(const RowHandler& on_row) try {
             const LogLine line = combine(here, agreeing);
             const bool is_forked = agreeing.size() < count;
             first_fork_ = is_forked ? first_fork_.value_or(last_index_) : first_fork_;
+            follow_time(line);
             if (const std::optional<TimelineRow> row = row_of(line, agreeing, is_forked)) {
                 for (; note != notes_.end() && goes_before(*note, *row); ++note) {
                     on_row(*note, agreeing.front()->progress());
@@ -235,10 +272,20 @@ std::vector<std::string> TimelineMerge::run(const RowHandler& on_row) try {
 
 std::vector<std::string> TimelineMerge::gaps() const {
     std::vector<std::string> sentences;
-    std::vector<NodeId> lacking{senders_.begin(), senders_.end()};
+    std::vector<NodeId> lacking;
+    for (const auto& [console, entries] : unaccounted_) {
+        const auto owner = [](const TimelineSource& source) { return source.head().console; };
+        if (std::ranges::count(sources_, std::optional{console}, owner) == 0) {
+            lacking.push_back(console);
+        } else {
+            sentences.push_back(fmt::format(
+                "No logbook of console {} was kept while it sent entries {} to {}, so its receipts, outages "
+                "and unsent commands of that time may be missing.",
+                fmt::underlying(console), entries.first, entries.second));
+        }
+    }
     LogIndex newest = last_index_;
     for (const TimelineSource& source : sources_) {
-        std::erase(lacking, source.head().console);
         newest = std::max(newest, source.newest_known());
     }
     if (!lacking.empty()) {
@@ -249,6 +296,15 @@ std::vector<std::string> TimelineMerge::gaps() const {
     if (indexes_seen_ < newest) {
         sentences.push_back(
             fmt::format("The log has {} entries or more, and only {} are here.", newest, indexes_seen_));
+    }
+    if (std::ranges::all_of(sources_, &TimelineSource::was_lagging)) {
+        sentences.push_back(fmt::format(
+            "No console had caught up at its export, so the log may go on after entry {}.", last_index_));
+    }
+    if (first_step_back_) {
+        sentences.push_back(fmt::format(
+            "Entry {} is dated before an earlier one, so a clock was wrong. The indexes give the true order.",
+            *first_step_back_));
     }
     if (first_fork_) {
         sentences.push_back(

@@ -28,6 +28,8 @@ private:
     // it.
     [[nodiscard]] LogLine combine(Sources& here, Sources& agreeing);
     void compare_clocks(const LogLine& one, const LogLine& other);
+    void follow_time(const LogLine& line);
+    void note_sender(const LogLine& line, const Sources& agreeing);
     [[nodiscard]] std::optional<TimelineRow> row_of(const LogLine& line, const Sources& agreeing,
                                                     bool is_forked);
     [[nodiscard]] std::vector<std::string> gaps() const;
@@ -35,12 +37,15 @@ private:
     std::vector<TimelineSource> sources_;
     Directory units_;
     std::vector<TimelineRow> notes_;  // by time
-    std::set<NodeId> senders_;
+    // By console, the first and last of its entries that no logbook of its own accounts for.
+    std::map<NodeId, std::pair<LogIndex, LogIndex>> unaccounted_;
     LogIndex indexes_seen_ = 0;
     LogIndex last_index_ = 0;
     std::optional<LogIndex> first_fork_;
     std::chrono::seconds skew_{};
     std::pair<NodeId, NodeId> skewed_clocks_;
+    std::chrono::seconds latest_time_{};
+    std::optional<LogIndex> first_step_back_;
 };
 
 }  // namespace emberline

@@ -19,7 +19,7 @@ SourceNote note_in(const nlohmann::json& line) {
     TimelineRow& row = note.row;
     row.after = line.at("after");
     row.console = line.at("console");
-    row.time = text("time");
+    row.time = text("time") == utc_text({}) ? "" : text("time");  // how release 3.0.0 wrote an unknown one
     row.time_from = time_source({.time = row.time, .clock = row.console});
     row.kind = text("kind");
     row.text = text("text");
@@ -76,9 +76,13 @@ void TimelineSource::read_head() {
         head_.former_names = former_labels_in(line);
         line.at("orders").get_to(head_.orders);
         head_.orders_through = line.at("orders_through");
+        head_.inherited = line.value("inherited", LogIndex{});
         for (next_line(); !line_.empty() && (line = nlohmann::json::parse(line_)).contains("kind");
              next_line()) {
-            head_.notes.push_back(note_in(line));
+            const TimelineRow& note = head_.notes.emplace_back(note_in(line)).row;
+            if (note.outcome == "on" && (head_.notes_begin.empty() || note.time < head_.notes_begin)) {
+                head_.notes_begin = note.time;
+            }
         }
     } catch (const nlohmann::json::exception& error) {
         lines_.fail("not a line of a logbook: " + printable(error.what()));
@@ -97,6 +101,7 @@ bool TimelineSource::take_end() {
         return false;
     }
     newest_known_ = end.at("newest_index");
+    was_lagging_ = end.contains("lagging") && end.at("lagging") == true;
     if (next_line(); !line_.empty()) {
         lines_.fail("more follows the logbook's end; give each logbook as a file of its own");
     }
@@ -109,6 +114,16 @@ LogLine TimelineSource::parsed() const {
     } catch (const InputError& error) {
         lines_.fail(error.what());
     }
+}
+
+std::string TimelineSource::exact_time() const {
+    constexpr std::string_view key = R"("time":")";
+    const std::size_t place = line_.rfind(key);
+    if (place == std::string_view::npos || mentions(R"("time_estimated":true)")) {
+        return "";
+    }
+    const std::string_view rest = line_.substr(place + key.size());
+    return std::string{rest.substr(0, rest.find('"'))};
 }
 
 LogLine TimelineSource::entry() const {

@@ -22,7 +22,9 @@ struct SourceHead {
     FormerLabels former_names;
     std::set<LogIndex> orders;    // those in force
     LogIndex orders_through = 0;  // that list is whole up to here
+    LogIndex inherited = 0;       // but has none of so many first entries
     std::vector<SourceNote> notes;
+    std::string notes_begin;  // its console's first start on that disk. A relay has none
 };
 
 // Steps through an exported log, and parses an entry only if asked to. What is wrong throws InputError.
@@ -39,9 +41,11 @@ public:
     [[nodiscard]] bool mentions(std::string_view text) const {
         return line_.find(text) != std::string_view::npos;
     }
+    [[nodiscard]] std::string exact_time() const;  // of the entry, without parsing it; empty if it has none
     [[nodiscard]] LogLine entry() const;
     void advance();
     [[nodiscard]] LogIndex newest_known() const { return newest_known_; }  // once it is at the end
+    [[nodiscard]] bool was_lagging() const { return was_lagging_; }        // likewise
 
 private:
     [[nodiscard]] LogLine parsed() const;
@@ -56,6 +60,7 @@ private:
     std::string_view line_;  // empty at the end of the file
     std::optional<LogIndex> index_;
     LogIndex newest_known_ = 0;
+    bool was_lagging_ = false;
 };
 
 }  // namespace emberline

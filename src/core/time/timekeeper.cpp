@@ -312,7 +312,11 @@ std::optional<UnbrokenTime> Timekeeper::unbroken_time(Stamp mesh_time) const {
         return std::nullopt;
     }
     const ClockLedger& ledger = order_.clocks();
-    Stamp since = ledger.forgotten_through();
+    Stamp since = commit_point();
+    for (const ClockLedger::Clock& clock : ledger.clocks()) {
+        since = std::min(since, clock.first - 1);  // an earlier stamp is by a release that named no clock
+    }
+    since = std::max(since, ledger.forgotten_through());
     for (const ClockLedger::Clock& clock : ledger.clocks()) {
         if (!lag_in_step(clock)) {
             since = std::max(since, ledger.is_in_use(clock) ? commit_point() : clock.last);

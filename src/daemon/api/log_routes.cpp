@@ -58,13 +58,16 @@ Document index_or_null(std::optional<LogIndex> index) {
 }
 
 // Commands to a retired id's zones leave it out, and a unit that has lost its id gets none. In a
-// mesh that release 2.0.0 rezoned, a new disk does not know the unit's former zones.
+// mesh that release 2.0.0 rezoned, a new disk does not know the unit's former zones. A successor may lack
+// the old mesh's last commands.
 std::optional<LogIndex> newest_off_roster(const RosterLog& roster, const NodeConfig& config, LogIndex last) {
     if (has_ended(roster.standing_of(config, last + 1))) {
         return last;
     }
     const LogIndex known_after = roster.zones_known_after(config.id);
-    const LogIndex unknown_through = known_after <= last ? known_after : 0;  // the present zones do count
+    const LogIndex unknown_through =
+        std::max(known_after <= last ? known_after : 0,  // the present zones do count
+                 std::min(config.inheritance.entries, last));
     for (LogIndex index = last + 1; index > unknown_through; index = roster.holder(config.id, index).since) {
         if (roster.holder(config.id, index).is_retired) {
             return std::min(index, last);

@@ -9,6 +9,8 @@
 namespace emberline {
 namespace {
 
+constexpr std::string_view first_try_prefix = "first-try/";
+
 Bytes bytes_of(const Document& document) {
     const std::string text = to_line(document);
     return {text.begin(), text.end()};
@@ -52,18 +54,33 @@ Logbook::Logbook(const std::filesystem::path& data, NodeConfig console, const Ro
     : folder_(data / logbook_folder), console_(std::move(console)), roster_(roster) {
     if (exists(folder_)) {
         for (const auto& [key, bytes] : store().recover().records) {
-            restore(clock_, bytes);
+            if (key.starts_with(first_try_prefix)) {
+                const auto saved = nlohmann::json::parse(bytes);
+                first_tries_[saved.at("index")] = saved.at("stamp");
+            } else {
+                restore(clock_, bytes);
+            }
         }
     }
 }
 
 void Logbook::note(const DayClock::Reading& reading) {
     if (const std::optional<DayClock::Span> span = clock_.note(reading)) {
-        unsaved_spans_[fmt::format("clock/{}", span->reading.delivered)] = encode(*span);
+        unsaved_records_[fmt::format("clock/{}", span->reading.delivered)] = encode(*span);
+    }
+}
+
+// After a `go-on` the index may be another entry's, so the stamp goes with it.
+void Logbook::note_first_try(const CommandUpdate& progress) {
+    if (progress.is_repeat && progress.index && progress.stamp && !progress.receipts.empty() &&
+        std::exchange(first_tries_[*progress.index], *progress.stamp) != *progress.stamp) {
+        unsaved_records_[fmt::format("{}{}", first_try_prefix, *progress.index)] =
+            bytes_of({{"index", *progress.index}, {"stamp", *progress.stamp}});
     }
 }
 
 void Logbook::note(const CommandUpdate& progress) {
+    note_first_try(progress);
     if (progress.index && !progress.receipts.empty()) {
         unsaved_commands_.insert_or_assign(*progress.index, with_recorded_receipts(progress));
     }
@@ -73,6 +90,7 @@ void Logbook::note(const CommandUpdate& progress) {
 }
 
 void Logbook::recall(const CommandUpdate& progress) {
+    note_first_try(progress);
     if (progress.index && !progress.receipts.empty() &&
         (!store_ || store_->read_entry(*progress.index) != receipts_of(progress))) {
         note(progress);
@@ -91,7 +109,8 @@ EntryRecord Logbook::record_of(const Entry& entry) const {
     if (const std::optional<DayClock::Date> date = date_of(entry)) {
         record = {.time = utc_text(date->time), .clock = console_.id, .estimated = date->estimated};
     }
-    if (entry.console == console_.id || unsaved_commands_.contains(entry.index)) {
+    if (const auto retried = first_tries_.find(entry.index);
+        entry.console == console_.id || (retried != first_tries_.end() && retried->second == entry.stamp)) {
         const Bytes receipts = receipts_at(entry.index);
         record.receipts.assign(receipts.begin(), receipts.end());
     }
@@ -101,6 +120,9 @@ EntryRecord Logbook::record_of(const Entry& entry) const {
 Bytes Logbook::receipts_at(LogIndex index) const {
     if (const auto unsaved = unsaved_commands_.find(index); unsaved != unsaved_commands_.end()) {
         return receipts_of(unsaved->second);
+    }
+    if (const auto salvaged = salvaged_.find(index); salvaged != salvaged_.end()) {
+        return salvaged->second;
     }
     return store_ ? store_->read_entry(index).value_or(Bytes{}) : Bytes{};
 }
@@ -138,7 +160,8 @@ Bytes Logbook::receipts_of(const CommandUpdate& progress) const {
 }
 
 WriteBatch Logbook::unsaved() const {
-    WriteBatch batch{.records = {unsaved_spans_.begin(), unsaved_spans_.end()}};
+    WriteBatch batch{.records = {unsaved_records_.begin(), unsaved_records_.end()}};
+    batch.entries = salvaged_;
     for (const auto& [index, progress] : unsaved_commands_) {
         batch.entries[index] = receipts_of(progress);
     }
@@ -149,10 +172,24 @@ Store& Logbook::store() {
     return store_ ? *store_ : store_.emplace(folder_, console_.mesh, console_.id);
 }
 
+void Logbook::renew_if_removed(LogIndex last) {
+    if (!store_ || !store_->has_lost_its_files()) {
+        return;
+    }
+    unsaved_records_.merge(store_->recover().records);
+    for (LogIndex index = 1; index <= last; ++index) {
+        if (std::optional<Bytes> receipts = store_->read_entry(index)) {
+            salvaged_.emplace(index, std::move(*receipts));
+        }
+    }
+    store_.reset();
+}
+
 void Logbook::on_saved(const WriteBatch& batch) {
-    std::erase_if(unsaved_spans_, [&](const auto& span) {
-        const auto saved = batch.records.find(span.first);
-        return saved != batch.records.end() && saved->second == span.second;
+    std::erase_if(salvaged_, [&](const auto& receipts) { return batch.entries.contains(receipts.first); });
+    std::erase_if(unsaved_records_, [&](const auto& record) {
+        const auto saved = batch.records.find(record.first);
+        return saved != batch.records.end() && saved->second == record.second;
     });
     std::erase_if(unsaved_commands_, [&](const auto& command) {
         const auto saved = batch.entries.find(command.first);

@@ -26,9 +26,12 @@ public:
 
     [[nodiscard]] WriteBatch unsaved() const;
     [[nodiscard]] Store& store();  // made if need be; throws as Store does
+    // If someone has removed its files, all that can still be read, through that index, is unsaved again.
+    void renew_if_removed(LogIndex last);
     void on_saved(const WriteBatch& batch);
 
 private:
+    void note_first_try(const CommandUpdate& progress);
     [[nodiscard]] Bytes receipts_of(const CommandUpdate& progress) const;
     [[nodiscard]] Bytes receipts_at(LogIndex index) const;
     [[nodiscard]] CommandUpdate with_recorded_receipts(CommandUpdate progress) const;
@@ -38,7 +41,9 @@ private:
     const RosterLog* roster_;
     std::optional<Store> store_;
     DayClock clock_;
-    std::map<std::string, Bytes> unsaved_spans_;
+    std::map<LogIndex, Stamp> first_tries_;  // the entries of which this console has taken a retry
+    Records unsaved_records_;
+    std::map<LogIndex, Bytes> salvaged_;
     std::map<LogIndex, CommandUpdate> unsaved_commands_;
 };
 

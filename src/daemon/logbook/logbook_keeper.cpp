@@ -30,6 +30,7 @@ std::optional<std::string> failure_of(const auto& action) {
 LogbookKeeper::LogbookKeeper(boost::asio::io_context& loop, NodeHost& host, const std::filesystem::path& data)
     : loop_(loop),
       host_(host),
+      data_(data),
       logbook_(data, host.config(), &host.node().roster()),
       notebook_(data, host.config()),
       timer_(loop, host, std::bind_front(&LogbookKeeper::save, this)) {
@@ -52,8 +53,10 @@ LogbookKeeper::~LogbookKeeper() {
         return;
     }
     notebook_.note_stop(present());
-    if (const auto failure = failure_of([&] { prepare_writes()(); })) {
-        spdlog::warn("cannot save the logbook: {}", *failure);
+    prepare_writes();
+    write();
+    if (const std::optional<std::string> cause = failure()) {
+        spdlog::warn("cannot save the logbook: {}", *cause);
     }
 }
 
@@ -84,43 +87,57 @@ void LogbookKeeper::take_notes(const Node& node, Instant now) {
     notebook_.note_running(present());
 }
 
-std::function<void()> LogbookKeeper::prepare_writes() {
-    saving_ = logbook_.unsaved();
-    saving_notes_ = notebook_.unsaved();
-    return [this, receipts = is_empty(saving_) ? nullptr : &logbook_.store(),
-            notes = is_empty(saving_notes_) ? nullptr : &notebook_.store()] {
-        if (receipts != nullptr) {
-            receipts->write(saving_);
-        }
-        if (notes != nullptr) {
-            notes->write(saving_notes_);
-        }
+void LogbookKeeper::prepare_writes() {
+    if (failing_ && read_seal_copy(data_)) {  // a data folder that was emptied is to stay so
+        logbook_.renew_if_removed(host_.delivered());
+        notebook_.renew_if_removed();
+    }
+    const auto prepare = [](auto& book) {
+        Save save{.batch = book.unsaved()};
+        save.failure = failure_of([&] { save.store = is_empty(save.batch) ? nullptr : &book.store(); });
+        return save;
     };
+    saving_ = prepare(logbook_);
+    saving_notes_ = prepare(notebook_);
+}
+
+void LogbookKeeper::write() {
+    for (Save* const save : {&saving_, &saving_notes_}) {
+        if (save->store != nullptr) {
+            save->failure = failure_of([&] { save->store->write(save->batch); });
+        }
+    }
+}
+
+std::optional<std::string> LogbookKeeper::failure() const {
+    return saving_.failure ? saving_.failure : saving_notes_.failure;
 }
 
 void LogbookKeeper::save(Node& node, Instant now) {
     read_clocks(now);
     take_notes(node, now);
-    std::function<void()> write;
-    if (const auto failure = failure_of([&] { write = prepare_writes(); })) {
-        finish_save(failure);
-    } else if (is_empty(saving_) && is_empty(saving_notes_)) {
-        timer_.run_after(save_interval);
-    } else {
-        writer_ = std::jthread{[this, write] {
-            boost::asio::post(loop_, std::bind_front(&LogbookKeeper::finish_save, this, failure_of(write)));
-        }};
+    prepare_writes();
+    if (saving_.store == nullptr && saving_notes_.store == nullptr) {
+        finish_save();
+        return;
     }
+    writer_ = std::jthread{[this] {
+        write();
+        boost::asio::post(loop_, std::bind_front(&LogbookKeeper::finish_save, this));
+    }};
 }
 
-void LogbookKeeper::finish_save(const std::optional<std::string>& failure) {
-    if (!failure) {
-        logbook_.on_saved(saving_);
-        notebook_.on_saved(saving_notes_);
-    } else if (!failing_) {
-        spdlog::error("cannot save the logbook, and will keep trying: {}", *failure);
+void LogbookKeeper::finish_save() {
+    if (!saving_.failure) {
+        logbook_.on_saved(saving_.batch);
     }
-    failing_ = failure.has_value();
+    if (!saving_notes_.failure) {
+        notebook_.on_saved(saving_notes_.batch);
+    }
+    if (const std::optional<std::string> cause = failure();
+        !std::exchange(failing_, cause.has_value()) && cause) {
+        spdlog::error("cannot save the logbook, and will keep trying: {}", *cause);
+    }
     timer_.run_after(save_interval);
 }
 

@@ -25,19 +25,28 @@ public:
     [[nodiscard]] NoteTime present() const;
 
 private:
+    // The two books are saved apart, so that one that fails does not stop the other.
+    struct Save {
+        WriteBatch batch;
+        Store* store = nullptr;  // if there is anything to write, and it could be opened
+        std::optional<std::string> failure;
+    };
+
     void take_notes(const Node& node, Instant now);
     void save(Node& node, Instant now);
-    // The writes of all that is unsaved, to run on any thread. Throws as Store does.
-    [[nodiscard]] std::function<void()> prepare_writes();
-    void finish_save(const std::optional<std::string>& failure);
+    void prepare_writes();
+    void write();  // on any thread
+    void finish_save();
+    [[nodiscard]] std::optional<std::string> failure() const;
 
     boost::asio::io_context& loop_;
     NodeHost& host_;
+    std::filesystem::path data_;
     Logbook logbook_;
     Notebook notebook_;
     ChoreTimer timer_;
-    WriteBatch saving_;
-    WriteBatch saving_notes_;
+    Save saving_;
+    Save saving_notes_;
     bool failing_ = false;
     std::jthread writer_;
 };

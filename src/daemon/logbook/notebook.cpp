@@ -5,7 +5,9 @@
 #include <nlohmann/json.hpp>
 
 #include "core/base/names.h"
+#include "core/service/admin/admin_record.h"
 #include "core/time/pace.h"
+#include "daemon/api/log_line.h"
 #include "daemon/logbook/entry_record.h"
 #include "table/text.h"
 
@@ -21,9 +23,15 @@ constexpr seconds pause_min{5};
 constexpr seconds first_pause_min{60};
 
 Document note_of(NoteTime when, NodeId console, std::string id, std::string_view kind) {
-    return {{"id", std::move(id)}, {"kind", kind},       {"time", utc_text(when.time)},
-            {"after", when.after}, {"console", console}, {"text", ""},
-            {"targets", ""},       {"outcome", ""},      {"detail", ""}};
+    return {{"id", std::move(id)},
+            {"kind", kind},
+            {"time", when.time == DayTime{} ? "" : utc_text(when.time)},
+            {"after", when.after},
+            {"console", console},
+            {"text", ""},
+            {"targets", ""},
+            {"outcome", ""},
+            {"detail", ""}};
 }
 
 std::string targets_in(const Document& command) {
@@ -43,6 +51,10 @@ DayTime before(DayTime time, Duration span) {
 
 }  // namespace
 
+bool is_for_units(const Document& command) {
+    return !has_admin_mark(from_base64(command.at("payload_base64")));
+}
+
 Document command_note(NoteTime now, const Document& command) {
     const std::string state = command.at("state");
     Document note = note_of(now, command.at("console"), "command/" + command.at("ticket").dump(), "command");
@@ -56,7 +68,7 @@ Document command_note(NoteTime now, const Document& command) {
     note["detail"] = command.at("summary");
     if (const Document given = command.value("time", Document{}); given.is_string()) {
         note["time"] = given;
-    } else {
+    } else if (now.time != DayTime{}) {
         note["detail"] =
             command.at("summary").get<std::string>() + "; the time is only about that of its end";
     }
@@ -90,7 +102,7 @@ Notebook::Notebook(const std::filesystem::path& data, const NodeConfig& console)
 void Notebook::add(const Document& note) {
     const std::string line = to_line(note);
     unsaved_[++size_] = {line.begin(), line.end()};
-    if (unsaved_.size() > commands_known_max) {  // only if the notebook cannot be written
+    if (unsaved_.size() > commands_known_max + salvaged_) {  // only if the notebook cannot be written
         unsaved_.erase(unsaved_.begin());
     }
 }
@@ -124,6 +136,10 @@ void Notebook::note_running(NoteTime now) {
     if (abs(now.time - running_.time) >= running_interval || !unsaved_.empty()) {
         running_ = now;
     }
+}
+
+NoteTime Notebook::latest_running() const {
+    return {running_.time + (is_stopped_ ? seconds{} : running_interval), running_.after};
 }
 
 void Notebook::note_stop(NoteTime now) {
@@ -180,8 +196,10 @@ bool Notebook::lacks(const CommandUpdate& progress) const {
 }
 
 void Notebook::note_command(NoteTime now, const Document& command) {
-    add(command_note(now, command));
-    remember(command.at("ticket"), command.at("state"));
+    if (is_for_units(command)) {
+        add(command_note(now, command));
+        remember(command.at("ticket"), command.at("state"));
+    }
 }
 
 void Notebook::remember(Ticket ticket, std::string state) {
@@ -226,6 +244,20 @@ WriteBatch Notebook::unsaved() const {
 
 Store& Notebook::store() {
     return store_ ? *store_ : store_.emplace(folder_, console_.mesh, console_.id);
+}
+
+void Notebook::renew_if_removed() {
+    if (!store_ || !store_->has_lost_its_files()) {
+        return;
+    }
+    for (std::uint64_t number = 1; number <= size_; ++number) {
+        if (std::optional<Bytes> note = store_->read_entry(number)) {
+            unsaved_.emplace(number, std::move(*note));
+        }
+    }
+    salvaged_ = unsaved_.size();
+    saved_state_.clear();
+    store_.reset();
 }
 
 void Notebook::on_saved(const WriteBatch& batch) {

@@ -10,7 +10,7 @@ namespace emberline {
 
 // When a note was made: by this machine's clock, and after which entry of the log.
 struct NoteTime {
-    DayTime time;
+    DayTime time;  // zero if it is not known
     LogIndex after = 0;
 };
 
@@ -39,9 +39,12 @@ public:
     // A line of JSON. If the disk has lost the note, the line says that.
     [[nodiscard]] std::string read(std::uint64_t number) const;
     [[nodiscard]] NoteTime last_running() const { return running_; }
+    [[nodiscard]] NoteTime latest_running() const;  // the last boot had ended by then
 
     [[nodiscard]] WriteBatch unsaved() const;
     [[nodiscard]] Store& store();  // made if need be; throws as Store does
+    // If someone has removed its files, all that can still be read is unsaved again.
+    void renew_if_removed();
     void on_saved(const WriteBatch& batch);
 
 private:
@@ -55,6 +58,7 @@ private:
     std::optional<Store> store_;
     std::uint64_t size_ = 0;
     std::map<std::uint64_t, Bytes> unsaved_;
+    std::size_t salvaged_ = 0;  // notes from removed files, for which that has room too
     Bytes saved_state_;
 
     NoteTime running_;
@@ -68,6 +72,8 @@ private:
     std::deque<Ticket> noted_order_;
 };
 
+// False for a change of the roster, or another order that the nodes themselves obey.
+[[nodiscard]] bool is_for_units(const Document& command);
 // The note on a command as /v1/commands gives it.
 [[nodiscard]] Document command_note(NoteTime now, const Document& command);
 

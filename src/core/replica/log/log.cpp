@@ -5,6 +5,17 @@
 #include "core/base/require.h"
 
 namespace emberline::replica {
+namespace {
+
+// Release 2.0.0 saved no bound at a late start. Once the log has an entry, that entry's stamp is a nearer
+// one.
+void bound_former_base(EntryStore& store, const LogState& log, std::optional<Stamp> tip_bound) {
+    if (tip_bound && !log.base_bound && log.base.index > 0 && log.tip == log.base) {
+        store.change().base_bound = tip_bound;
+    }
+}
+
+}  // namespace
 
 Log::Log(const LogRecords& records, const LogReader& reader, WriteQueue& writes, EntryListener on_entry,
          const Caps& caps)
@@ -24,6 +35,7 @@ Log::Log(const LogRecords& records, const LogReader& reader, WriteQueue& writes,
 
 void Log::append(NodeId console, const Message& message) {
     require(message.kind != MessageKind::control, "only commands reach the log");
+    bound_former_base(entry_store_, state(), tip_bound_);
     tip_bound_ = message.stamp;
     spend_late_start_order();
     for (Draft& command : split(message)) {
@@ -188,6 +200,7 @@ void Log::skip_gaps() {
 }
 
 void Log::step() {
+    bound_former_base(entry_store_, state(), tip_bound_);
     for (; !unsaved_.empty() && writes_.is_durable(unsaved_.front().write); unsaved_.pop_front()) {
         delivered_ = unsaved_.front().judged;
     }

@@ -168,6 +168,9 @@ void Timeline::order_through(Stamp stamp) {
     if (stamp <= watermarks_.commit_point.through) {
         return;
     }
+    if (watermarks_.commit_point.through > 0) {
+        log_.bound_tip(watermarks_.commit_point.through);
+    }
     // No message waits if the two tallies agree, and that is the usual case.
     const bool any_held = watermarks_.holding.messages != watermarks_.commit_point.messages;
     while (const std::optional<Message> message =

@@ -23,9 +23,9 @@ void UnitWatch::look(Instant now, Stamp mesh_time, bool is_caught_up, const Orde
     const auto& committed = order.watermarks().commit_point;
     const bool is_in_touch = is_caught_up && !order.membership().source_indexes.empty() &&
                              mesh_time < committed.through + idle_max;
-    if (introduction_.look(
-            now, mesh_time,
-            {own_identity(), is_in_touch, census_.is_under_way(now, mesh_time), committed.messages})) {
+    if (introduction_.look(now, mesh_time,
+                           {own_identity(), is_in_touch && !has_saved_nothing(),
+                            census_.is_under_way(now, mesh_time), committed.messages})) {
         census_.fetch_identities(now, mesh_time);
     }
 }
@@ -58,10 +58,15 @@ std::vector<NodeId> UnitWatch::distrusted() const {
     return ids;
 }
 
+bool UnitWatch::has_saved_nothing() const {
+    return host_.writes.is_failing() && !host_.writes.is_durable(1);
+}
+
 std::optional<UnitIdentity> UnitWatch::own_identity() const {
     const std::optional<std::uint32_t> generation = host_.generation_of(host_.config.id);
     return generation && host_.is_holder()
-               ? std::optional{UnitIdentity{*generation, host_.config.installation}}
+               ? std::optional{UnitIdentity{
+                     *generation, has_saved_nothing() ? untold_installation : host_.config.installation}}
                : std::nullopt;
 }
 

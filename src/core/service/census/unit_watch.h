@@ -46,6 +46,7 @@ public:
     [[nodiscard]] std::vector<NodeId> distrusted() const;
 
 private:
+    [[nodiscard]] bool has_saved_nothing() const;  // in this boot, though it has tried
     [[nodiscard]] std::optional<UnitIdentity> own_identity() const;
     [[nodiscard]] std::optional<UnitReport> own_report() const;
     bool check_identity(NodeId id, UnitIdentity identity);

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "core/service/command/command_body.h"
+#include "core/service/console/former_filter.h"
 #include "core/service/console/former_tags.h"
 #include "core/service/console/tagging.h"
 
@@ -131,6 +132,39 @@ void Deduplicator::note_unbooked(const Entry& entry) const {
     if (!entry.retry_tag && entry.proof.kind == ProofKind::none) {
         log_.repeats.index().add(hash_of_untagged(entry.payload), entry.index);
     }
+    if (!entry.retry_tag || try_tag_of(entry) || entry.targets.empty()) {
+        return;
+    }
+    const auto is_alike = [&](const Entry& other) {
+        return other.payload == entry.payload && other.targets == entry.targets;
+    };
+    if (const std::uint64_t hash = hash_of_targeted(entry.payload, entry.targets);
+        find(hash, is_alike).kind != Kind::logged) {
+        log_.repeats.index().add(hash, entry.index);
+        log_.repeats.index().add(hash_of_targeted(entry.payload), entry.index);
+    }
+}
+
+LogIndex Deduplicator::try_under_former_names(const CommandRecord& command) const {
+    CommandRecord then = command;
+    LogIndex found = 0;
+    const auto leads_to_it = [&](const Entry& alike) {
+        then.submission.targets = alike.targets;
+        found = former_try(then).index;
+        return found > 0;
+    };
+    const LogIndex alike = find(hash_of_targeted(command.submission.payload), leads_to_it).index;
+    return found > 0 ? found : alike;
+}
+
+// A filter may name strangers, so it counts only for the keys whose list is not in the log.
+bool Deduplicator::may_decide(const Entry& entry, const Submission& retry) const {
+    const auto is_its_list = [&](const Entry& list) {
+        return is_own(list) && is_list_for(list, entry, retry);
+    };
+    return is_own(entry) && may_speak_of(entry, retry) &&
+           (!former_filter_may_name(entry, retry) ||
+            find(name_of_former_filter(entry), is_its_list).kind != Kind::logged);
 }
 
 LogIndex Deduplicator::hidden_former_try(const CommandRecord& command, bool knows_own_skipped) const {
@@ -154,12 +188,13 @@ LogIndex Deduplicator::hidden_former_try(const CommandRecord& command, bool know
         }
     }
     for (const std::uint64_t trace : traces_of(submission)) {
-        const auto may_be_it = [&](const Entry& entry) {
-            return is_own(entry) && may_speak_of(entry, submission);
-        };
+        const auto may_be_it = [&](const Entry& entry) { return may_decide(entry, submission); };
         if (const LogIndex index = find(trace, may_be_it).index; index > 0) {
             return index;
         }
+    }
+    if (const LogIndex index = goes_by_names(submission) ? try_under_former_names(command) : 0; index > 0) {
+        return index;
     }
     const auto was_skipped = [&](RetryTag former) {
         return !log_.repeats.index().find(stem_of(former), skipped + 1).empty();

@@ -4,9 +4,9 @@
 
 #include "core/base/short_text.h"
 #include "core/disk/records.h"
-#include "core/service/admin/admin_record.h"
 #include "core/service/command/command_body.h"
 #include "core/service/command/repeats.h"
+#include "core/service/console/former_filter.h"
 #include "core/service/console/tagging.h"
 
 namespace emberline {
@@ -14,7 +14,8 @@ namespace emberline {
 namespace {
 
 constexpr unsigned suffix_bits = 6;
-constexpr unsigned key_hash_suffix_bits = 24;                  // all but a tag's stem
+constexpr unsigned key_hash_suffix_bits = 24;  // all but a tag's stem
+constexpr std::uint64_t trace_of_filters = 0x9e37'79b9'7f4a'7c15;
 constexpr CommandEnding lasting_doubt{.from_format_1 = true};  // no search of the log ends it
 
 std::uint64_t hash_of(const BitWriter& fields) {
@@ -67,20 +68,6 @@ std::uint64_t name_with_digest(std::uint64_t key_hash, std::uint16_t digest) {
 
 bool can_be_overtaken(const Submission& submission) {
     return !submission.urgent && !submission.targets.empty();
-}
-
-// Such lists followed an urgent entry that had no room for the tags of all that it overtook.
-std::vector<std::uint64_t> stems_listed_in(const Entry& entry) {
-    constexpr unsigned stem_bits = hash_bits - key_hash_suffix_bits;
-    constexpr unsigned filter_name_bits = 32;
-    constexpr std::size_t stems_max = 192;
-    BitReader in{key_list_in(entry.payload)};
-    for (const unsigned bits : {filter_name_bits, stem_bits, stem_bits}) {
-        std::ignore = in.bits(bits);
-    }
-    std::vector<std::uint64_t> stems(static_cast<std::size_t>(in.number_up_to(stems_max)));
-    std::ranges::generate(stems, [&] { return in.bits(stem_bits); });
-    return in.ok() ? stems : std::vector<std::uint64_t>{};
 }
 
 RetryTag tag_of_format_3(const Submission& submission, Ticket ticket) {
@@ -144,18 +131,36 @@ std::uint64_t hash_of_untagged(ByteView payload) {
     return XXH3_64bits(payload.data(), payload.size());
 }
 
-// A long command's tag has no part that is the key's alone.
+std::uint64_t hash_of_targeted(ByteView payload, std::span<const NodeId> targets) {
+    BitWriter out;
+    out.blob(payload);
+    write_units(out, {.targets = {targets.begin(), targets.end()}});
+    return ~hash_of(out);
+}
+
 std::vector<std::uint64_t> traces_in(const Entry& entry) {
-    const bool has_short_tag = entry.retry_tag && *entry.retry_tag >> retry_tag_bits_min == 0;
-    return has_short_tag && !entry.targets.empty() ? std::vector{~hash_of_untagged(entry.payload)}
-                                                   : stems_listed_in(entry);
+    if (has_former_filter(entry)) {
+        return {trace_of_filters};
+    }
+    const std::optional<FormerKeyList> list = former_key_list_in(entry);
+    std::vector<std::uint64_t> traces;
+    if (list) {
+        traces = list->stems;
+        traces.push_back(list->filter);
+    }
+    return traces;
+}
+
+bool is_list_for(const Entry& entry, const Entry& urgent, const Submission& retry) {
+    const std::optional<FormerKeyList> list = former_key_list_in(entry);
+    const std::uint64_t stem = key_stem_of(retry);
+    return list && list->filter == name_of_former_filter(urgent) && list->first <= stem && stem <= list->last;
 }
 
 std::vector<std::uint64_t> traces_of(const Submission& retry) {
     const std::uint64_t stem = key_stem_of(retry);
-    std::vector traces{stem};
+    std::vector traces{stem, trace_of_filters};
     if (goes_by_names(retry)) {
-        traces.push_back(~hash_of_untagged(retry.payload));
         for (std::uint64_t suffix = 0; suffix < 1U << suffix_bits; suffix += 2) {
             traces.push_back(stem << suffix_bits | suffix);
         }
@@ -166,7 +171,9 @@ std::vector<std::uint64_t> traces_of(const Submission& retry) {
 bool may_speak_of(const Entry& entry, const Submission& retry) {
     const std::uint64_t stem = key_stem_of(retry);
     const auto has_stem = [&](RetryTag tag) { return stem_of(tag) == stem; };
-    if (can_be_overtaken(retry) && (std::ranges::count(stems_listed_in(entry), stem) > 0 ||
+    const bool is_listed =
+        std::ranges::count(former_key_list_in(entry).value_or(FormerKeyList{}).stems, stem) > 0;
+    if (can_be_overtaken(retry) && (is_listed || former_filter_may_name(entry, retry) ||
                                     std::ranges::any_of(entry.overtaken, has_stem))) {
         return true;
     }

@@ -44,7 +44,7 @@ Events::Events(Host host, const Records& records, Seed seed, Instant now)
     : host_(std::move(host)),
       random_(seed),
       own_("event/own/", records, host_.writes, now),
-      heard_("event/heard/", records, host_.writes, now),
+      heard_(heard_events_prefix, records, host_.writes, now),
       unread_(records, host_.writes),
       air_paid_until_(now - air_burst),
       wait_per_event_(random_.between(wait_per_event_min, wait_per_event_max)) {

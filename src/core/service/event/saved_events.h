@@ -6,6 +6,8 @@
 
 namespace emberline {
 
+inline constexpr const char* heard_events_prefix = "event/heard/";
+
 // A list of events that outlives a restart, with a record for each.
 class SavedEvents {
 public:

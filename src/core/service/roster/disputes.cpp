@@ -35,6 +35,9 @@ Disputes::Disputes(GenerationOf generation_of, GossipStore& gossip, const Record
 }
 
 void Disputes::note(NodeId id, UnitIdentity identity) {
+    if (identity.installation == untold_installation) {
+        return;
+    }
     const auto [known, is_new] = first_.try_emplace(id, identity);
     UnitIdentity& first = known->second;
     if (is_new || identity.generation > first.generation) {

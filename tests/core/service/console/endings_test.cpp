@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "core/service/admin/admin_record.h"
+#include "core/service/console/former_filter.h"
 #include "core/service/console/former_tags.h"
 #include "core/service/console/tagging.h"
 #include "core/support/console_rig.h"
@@ -156,6 +157,8 @@ protected:
     }
 
     ConsoleRig rig;
+    std::vector<RetryTag> full_filter =
+        std::vector(overtaken_max, lowest_bits(~RetryTag{}, retry_tag_bits_max));
     RetryTag tag_of_open = former_tags_of(open_gate("a"), 0).front();
 };
 
@@ -225,14 +228,37 @@ TEST_F(EndingsOfFormat3, NorOneOfFormat2ThatTheBookHasForgottenSince) {
 }
 
 // More than 64 keys took a filter, whose lists may have burnt with their console.
-TEST_F(EndingsOfFormat3, OpenBugAFilterAloneStopsACancelledCommand) {
-    log_has_close_over(std::vector<RetryTag>(overtaken_max, lowest_bits(~RetryTag{}, retry_tag_bits_max)));
-    expect_open_bug([&] { EXPECT_NE(fate_of(rig, open_gate("a")), accepted); });
+TEST_F(EndingsOfFormat3, AFilterAloneStopsACancelledCommand) {
+    log_has_close_over(full_filter);
+    EXPECT_EQ(fate_of(rig, open_gate("a")), in_doubt);
+    EXPECT_EQ(fate_of(rig, by_name(open_gate("b"), other_gate)), in_doubt);
 }
 
-TEST_F(EndingsOfFormat3, OpenBugANewDiskFindsAShortCommandOfFormat2WhoseNameHasMoved) {
-    log_has(entry_of(open_gate("a")), former_tags_of(open_gate("a"), 0)[1]);
-    expect_open_bug([&] { EXPECT_EQ(fate_of(rig, by_name(open_gate("a"), other_gate)), in_doubt); });
+TEST_F(EndingsOfFormat3, ButNoneThatItDoesNotName) {
+    log_has_close_over(std::vector<RetryTag>(overtaken_max, 1));
+    EXPECT_EQ(fate_of(rig, open_gate("a")), accepted);
+}
+
+TEST_F(EndingsOfFormat3, NorOneThatItsListLeavesOut) {
+    rig.former_through = 2;
+    log_has_close_over(full_filter);
+    BitWriter list;
+    list.bits(name_of_former_filter({.overtaken = full_filter}), 32);
+    list.bits(stem_of(tag_of_open), 40);
+    list.bits(stem_of(tag_of_open), 40);
+    list.number(0);
+    log_has({.payload = mark_key_list(list.bytes())}, std::nullopt);
+    EXPECT_EQ(fate_of(rig, open_gate("a")), accepted);
+    EXPECT_EQ(fate_of(rig, open_gate("b")), in_doubt);
+}
+
+TEST_F(EndingsOfFormat3, ANewDiskFindsAShortCommandOfFormat2WhoseNameHasMoved) {
+    for (const char* const key : {"a", "b"}) {
+        log_has(entry_of(open_gate(key)), former_tags_of(open_gate(key), 0)[1]);
+    }
+    EXPECT_EQ(fate_of(rig, by_name(open_gate("a"), other_gate)), in_doubt);
+    EXPECT_EQ(fate_of(rig, by_name(open_gate("b"), other_gate)), in_doubt);
+    EXPECT_EQ(fate_of(rig, by_name(open_gate("c"), other_gate)), accepted);
 }
 
 }  // namespace
