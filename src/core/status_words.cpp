@@ -257,6 +257,10 @@ void describe_node(const NodeFacts& facts, NodeStatus& status) {
         facts.troubles.disk || (status.pause && status.pause->cause == PauseCause::disk_failing);
     status.alarms = find_alarms(facts, status);
     status.summary = summarise(status);
+    // Those words are about the order. A reader takes this field for the age of the log that it is given.
+    const std::optional<Instant> evidence = facts.health.log_evidence;
+    status.evidence_age =
+        evidence ? std::optional{Pace{facts.config.radio}.real(facts.now - *evidence)} : std::nullopt;
     if (facts.troubles.air.is_busy(facts.now)) {
         status.summary += fmt::format(" {}", busy_channel);
     }

@@ -16,6 +16,7 @@ struct HealthReport {
     Instant contact_good_at;
     std::optional<Instant> applicant_since;  // while this console waits for admission
     std::vector<NodeId> twins;
+    std::optional<Instant> log_evidence;  // it has delivered all that was in order by then
 };
 
 // Joins the parts that tell what a node can prove about itself, and gives them their share of each hello.
@@ -56,6 +57,7 @@ public:
 
 private:
     void follow_order(Instant now, Stamp mesh_time, OrderRoles roles);
+    [[nodiscard]] std::optional<Instant> log_evidence() const;
     void watch_for_twins(Instant now, Stamp mesh_time, OrderRoles roles);
     [[nodiscard]] std::size_t neighbours(Instant now) const;
 
@@ -76,6 +78,10 @@ private:
     bool has_sought_twin_ = false;
     bool is_voter_ = false;
     std::optional<Instant> evidence_;
+    // The evidence counts for the log once the entries that were in order with it are delivered.
+    std::optional<Instant> log_evidence_;
+    std::optional<Instant> next_log_evidence_;
+    LogIndex next_log_evidence_tip_ = 0;
     Stamp evidence_wanted_ = 0;
     ViewNumber view_ = 0;
     Tally commit_point_;

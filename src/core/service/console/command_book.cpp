@@ -244,6 +244,37 @@ void CommandBook::save(BookedCommand& command) {
     set_state(command, command.progress.state);
 }
 
+void CommandBook::doubt_indexes_after(LogIndex judged) {
+    for (const auto& [sequence, command] : commands_) {
+        if (command.progress.index > judged && command.id) {
+            unchecked_[command.progress.ticket] = command.progress.index.value();
+        }
+    }
+}
+
+void CommandBook::check_indexes(LogIndex tip, const std::function<std::optional<Stamp>(LogIndex)>& stamp_at) {
+    std::erase_if(unchecked_, [&](const auto& unchecked) {
+        const auto [ticket, index] = unchecked;
+        const std::optional<Stamp> stamp = index <= tip ? stamp_at(index) : std::nullopt;
+        BookedCommand* const command = stamp ? find(ticket) : nullptr;
+        if (command != nullptr && command->progress.index == index && command->id &&
+            command->id->stamp != stamp) {
+            CommandUpdate& progress = command->progress;
+            progress.index.reset();
+            progress.verdict.reset();
+            progress.reasons.clear();
+            for (Receipt& receipt : progress.receipts) {
+                receipt.state =
+                    receipt.state == ReceiptState::cancelled ? receipt.state : ReceiptState::unknown;
+            }
+            progress.is_repeat = command->is_judged = command->seems_new = false;
+            set_id(*command, std::nullopt);
+            set_state(*command, CommandState::in_doubt);
+        }
+        return stamp.has_value();
+    });
+}
+
 void CommandBook::on_durable() {
     for (; !untold_.empty() && writes_.is_durable(untold_.front().write); untold_.pop_front()) {
         Untold& untold = untold_.front();

@@ -61,6 +61,12 @@ public:
     [[nodiscard]] LogIndex newest_stamped_entry() const;
     [[nodiscard]] bool has_lost_records() const { return lost_records_; }
 
+    // A console with damaged records may join a history that has given its commands up. So an index that lay
+    // past the log at the boot takes no receipt until the log confirms it, and is in doubt if it does not.
+    void doubt_indexes_after(LogIndex judged);
+    void check_indexes(LogIndex tip, const std::function<std::optional<Stamp>(LogIndex)>& stamp_at);
+    [[nodiscard]] bool has_checked_index(Ticket ticket) const { return !unchecked_.contains(ticket); }
+
     void on_durable();
     [[nodiscard]] bool has_updates() const { return !updates_.empty(); }
     [[nodiscard]] std::vector<CommandUpdate> take_updates();
@@ -97,6 +103,7 @@ private:
     std::deque<BookedCommand*> overdue_urgent_;
     std::deque<BookedCommand*> overdue_routine_;
     std::vector<Ticket> kept_;
+    std::map<Ticket, LogIndex> unchecked_;
     std::deque<Untold> untold_;
     std::vector<CommandUpdate> updates_;
     bool lost_records_ = false;

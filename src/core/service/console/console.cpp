@@ -113,6 +113,7 @@ Console::Console(NodeId self, const Recovered& recovered, OwnLog log, WriteQueue
       queue_({book_, log_, tries_, writes,
               [this](BookedCommand& command, LogIndex index) { return place(command, index); }},
              recovered, prover, pace) {
+    book_.doubt_indexes_after(log_.state.judged.index);
     take_former_keys(recovered.records, writes, log_.repeats.index(), endings_);
 }
 
