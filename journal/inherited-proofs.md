@@ -12,6 +12,6 @@ A gate that missed the old mesh's last "close" stayed open in the successor, whe
 
 The operator already trusts that node for the log, and the bundles pin its hash. They now also name the node, and list the runs of entries in which it found no proof to hold. That list is empty in a sound mesh, whatever the log's length.
 
-A MAC counts only if that node made it, or was its one target. So another console's long command stays `unproven`.
+A MAC counts only if that node was its one target. So most commands of about 200 bytes stay `unproven`, and must be sent again.
 
 A successor can lack the old mesh's last commands, and an inherited "open" may have been followed by a lost "close". So `newest_off_roster` covers the inheritance, and `act` makes only the safe move. An inherited entry has no greatest age, so no siren sounds.

@@ -129,9 +129,8 @@ def test_wrong_files_are_refused_and_doubts_are_named(lone_console, cli, tmp_pat
     def dated(entry, second, clock=1):
         return {**entry, "time": f"2027-01-05T13:36:{second}Z", "time_clock": clock, "time_estimated": False}
 
-    note = {**head[1], "outcome": "resumed"}
-    notes = [{**note, "id": text, "text": text, "time": f"2027-01-05T13:36:{second}Z", "after": after}
-             for text, second, after in [("c", 25, 0), ("b", 20, 2), ("a", 20, 1)]]
+    notes = [{**head[1], "id": text, "text": text, "time": f"2027-01-05T13:36:{second}Z", "after": after}
+             for text, second, after in [("c", 25, 0), ("b", 20, 2), ("a", 20, 1), ("on", "09", 0)]]
     write("whole.logbook", [head[0], *notes, dated(one, 10), dated(two, 20), dated(three, 30), end])
     assert "differ by 40 s" in merged([dated(one, 50, clock=2)], 4)
-    assert [row["text"] for row in rows_of(tmp_path / "all.csv")] == ["one", "a", "two", "b", "c", "three", ""]
+    assert [row["text"] for row in rows_of(tmp_path / "all.csv")] == ["on", "one", "a", "two", "b", "c", "three", ""]

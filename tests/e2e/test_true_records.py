@@ -139,7 +139,8 @@ def test_a_console_whose_logbook_is_removed_still_saves_its_notes(lone_console):
     console.stop()
     console.start()
     assert b"lost power or was killed" not in console.call("GET", "/v1/notes").body
-    assert all(line["time"] and not line["time_estimated"] for line in console.call("GET", "/v1/log", record="true").lines[1:])
+    eventually(lambda: console.status()["caught_up"])
+    assert [bool(line["time"]) for line in console.call("GET", "/v1/log", record="true").lines] == [True, True]
 
 
 def test_a_first_start_on_a_card_that_can_make_no_file_disputes_no_id(make_mesh):
@@ -227,7 +228,7 @@ def test_the_timeline_finds_a_clock_that_was_wrong_for_a_while(mesh, cli, run):
         console.log(index)
         cli("log", "export", f"{console.id}.logbook", "--data", console.data)
         book = mesh.folder / f"{console.id}.logbook"
-        *start, close, end = book.read_text().replace('"time_estimated":true', '"time_estimated":false').splitlines(True)
+        *start, close, end = book.read_text().replace('estimated":true', 'estimated":false').splitlines(True)
         slow = re.sub(r'"time":"\d+', '"time":"2001', close)
         book.write_text("".join([*start, slow if console.id == 1 else close, end]))
     assert "differ by" in gaps_of(run, "1.logbook", "2.logbook")
@@ -250,8 +251,8 @@ def test_a_logbook_with_no_notes_does_not_pass_for_its_consoles(lone_console, cl
 def test_a_successor_keeps_what_its_source_could_prove_and_bars_an_old_open(mesh, cli):
     (source, other), gate = mesh.consoles, mesh.relays[0]
     long = random.Random(1).randbytes(200)
-    for console, payload in (other, b"close"), (source, long), (other, long):
-        source.log(console.send(payload, targets=gate.id, wait="accepted")["index"])
+    for target, payload in (gate, b"close"), (source, long), (gate, long):
+        source.log(other.send(payload, targets=target.id, wait="accepted")["index"])
     old_mesh = source.status()["mesh"]
     for node in mesh.nodes:
         node.stop()

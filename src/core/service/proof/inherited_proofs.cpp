@@ -6,8 +6,7 @@ namespace {
 // One target's MAC says nothing of another's.
 bool speaks_for_all(NodeId checker, const Entry& entry) {
     const ProofKind kind = entry.proof.kind;
-    return kind == ProofKind::macs ? entry.console == checker || entry.targets == std::vector{checker}
-                                   : kind != ProofKind::none;
+    return kind == ProofKind::macs ? entry.targets == std::vector{checker} : kind != ProofKind::none;
 }
 
 }  // namespace

@@ -24,8 +24,7 @@ TEST(InheritedProofs, AnEntryIsAuthenticOnlyIfItWasAndASignedOneStaysSo) {
     }
     const InheritedProofs proofs = gatherer.proofs();
     for (const Entry& entry : log) {
-        const bool is_for_others = entry.proof.kind == ProofKind::macs && entry.console != NodeId{1} &&
-                                   entry.targets[0] != NodeId{1};
+        const bool is_for_others = entry.proof.kind == ProofKind::macs && entry.targets[0] != NodeId{1};
         ASSERT_EQ(was_authentic(proofs, entry), entry.authenticated && !is_for_others) << entry.index;
         ASSERT_FALSE(was_authentic({}, entry));
     }
