@@ -26,7 +26,12 @@ public:
     CommandUpdate send(NodeId console, const Submission& submission) {
         const Mesh::Label label = mesh.submit(console, submission);
         mesh.run_for(8s);
-        return progress_of(console, mesh.submitted().at(label).progress.ticket);
+        EXPECT_EQ(mesh.submitted().at(label).refusal, std::nullopt);
+        std::vector<CommandReport> reports;
+        mesh.call(console, [&](Node& at, Instant) { reports = at.commands(100); });
+        std::erase_if(reports,
+                      [&](const auto& report) { return report.submission.payload != submission.payload; });
+        return reports.at(0).progress;
     }
 
     CommandUpdate close() {
@@ -96,7 +101,8 @@ Submission drawn_command(Random& random, std::uint8_t number) {
     if (random.chance(0.8)) {
         command.targets = {gate};
         command.urgent = random.chance(0.2);
-        command.if_quiet_since = random.chance(0.3) ? std::optional{random.below(number + 1U)} : std::nullopt;
+        command.if_quiet_since =
+            !command.urgent && random.chance(0.3) ? std::optional{random.below(number + 1U)} : std::nullopt;
     }
     return command;
 }
