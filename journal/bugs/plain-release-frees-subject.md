@@ -4,4 +4,6 @@
 
 **Cause,** as read. The flag is not in the entry.
 
-**Open.** No fix has been tried. `test_a_plain_release_frees_no_subject` is expected to fail.
+**Fix.** The console refuses `handoff=false` for words that every reader would count.
+
+**Test.** `test_one_holder.py`.

@@ -4,4 +4,6 @@
 
 **Cause,** as read. `add_loose_ends` passes over every accepted command with that verdict.
 
-**Open.** No fix has been tried. `test_and_a_command_that_was_overridden_meanwhile` is expected to fail.
+**Fix.** A command that was open at the start, and is overridden, is listed as given up.
+
+**Test.** `test_one_holder.py`.

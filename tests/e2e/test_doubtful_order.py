@@ -46,3 +46,11 @@ def test_a_console_that_signs_off_logs_its_countermand_first(mesh):
     truck.call("POST", "/v1/sign-off")
     eventually(lambda: "order" in [entry["verdict"] for entry in base.call("GET", "/v1/log", stale="true").lines])
     assert base.submit("open", **opening).json["state"] == "unsent"
+
+
+def test_an_older_urgent_open_is_not_passed_on_since_its_close_may_be_logged(stranded_console):
+    for text in "open", "close":
+        stranded_console.send(text, targets=3, urgent="true", expiry_s="never", retry_key=uuid.uuid4(),
+                              first_try="true", wait="queued")
+    passages = stranded_console.call("POST", "/v1/held/commands").lines
+    assert [passage["stays_because"] for passage in passages] == ["an urgent command came after it", None]

@@ -13,20 +13,6 @@ def caught_up(consoles):
     return consoles
 
 
-def test_a_take_that_is_retried_at_another_console_does_not_succeed_there_too(mesh):
-    holder, other = caught_up(mesh.consoles)
-    options = {"subject": "sector-3", "if_quiet_since": 0, "retry_key": str(uuid.uuid4())}
-    other.log(holder.send("take", **options)["index"])
-    promise(other.submit("take", **options).status != 200)
-
-
-def test_a_plain_release_frees_no_subject(mesh):
-    holder, other = caught_up(mesh.consoles)
-    holder.send("take", subject="sector-3", if_quiet_since=0, wait="delivered")
-    other.log(holder.send("release", subject="sector-3", if_quiet_since=1, handoff="false")["index"])
-    promise(other.submit("take", subject="sector-3", if_quiet_since=2).status == 409)
-
-
 def test_a_subject_that_grows_as_it_is_folded_has_one_holder(mesh):
     holder, other = caught_up(mesh.consoles)
     subject = "İ" + "x" * 28

@@ -42,11 +42,6 @@ def test_sign_off_names_a_subject_whose_take_was_still_queued(mesh):
     promise("sector-3" in sign_off_with_queued(mesh, "take", subject="sector-3", if_quiet_since=0))
 
 
-def test_and_a_command_that_was_overridden_meanwhile(mesh):
-    mesh.consoles[0].log(mesh.consoles[1].send("open", targets=3, wait="accepted")["index"])
-    promise("overridden" in sign_off_with_queued(mesh, "close", targets=3, if_quiet_since=0))
-
-
 def test_sign_off_does_not_go_ahead_while_it_cannot_tell_its_subjects(mesh, run):
     console = mesh.consoles[0]
     eventually(lambda: console.status()["caught_up"])

@@ -9,6 +9,7 @@
 #include "core/base/require.h"
 #include "core/service/console/command_record.h"
 #include "core/service/console/tagging.h"
+#include "daemon/api/handoff.h"
 #include "daemon/api/log_routes.h"
 #include "daemon/api/query_options.h"
 #include "daemon/api/target_words.h"
@@ -156,6 +157,22 @@ HttpResponse refusal_of_condition(NodeHost& host, const EntryName& condition) {
         Refusal::past_log,
         fmt::format("the condition's index, {}, is past the end of this console's log, at index {}",
                     condition.index, host.delivered()));
+}
+
+// A hand-off speaks for the console whose try counts.
+std::optional<HttpResponse> refusal_of_retried_take(NodeHost& host, const CommandReport& report) {
+    const Submission& given = report.submission;
+    const bool is_take = !given.subject.empty() && given.if_quiet_since &&
+                         std::ranges::equal(given.payload, std::string_view{"take"});
+    const std::optional<Entry> entry =
+        is_take && report.progress.index ? host.unchecked_entry(*report.progress.index) : std::nullopt;
+    if (!entry || entry->console == host.config().id) {
+        return std::nullopt;
+    }
+    const unsigned taker = fmt::underlying(entry->console);
+    return held_response(
+        fmt::format("an earlier try of this take counts for console {}, and not for this one", taker),
+        {taker});
 }
 
 }  // namespace
@@ -351,6 +368,10 @@ bool CommandRoutes::answer(const Waiter& waiter, bool out_of_time) {
     const GoalReach reach = reach_of(*report, waiter.goal, host_.delivered(), out_of_time);
     if (reach == GoalReach::not_yet && !out_of_time) {
         return false;
+    }
+    if (auto refusal = reach == GoalReach::reached ? refusal_of_retried_take(host_, *report) : std::nullopt) {
+        waiter.exchange->reply(std::move(*refusal));
+        return true;
     }
     Document document = document_of(*report);
     if (reach != GoalReach::reached) {

@@ -67,9 +67,7 @@ std::optional<HttpResponse> refusal_of(const Handoff& handoff, NodeId console, c
         const std::string message =
             fmt::format("console {} {} {}; release it there", fmt::join(others, " or "),
                         holders.possible.size() > 1 ? "may hold" : "holds", in_quotes(handoff.subject));
-        return HttpResponse{
-            .status = HttpStatus::conflict,
-            .body = to_line({{"error", "held"}, {"message", printable(message)}, {"holders", others}})};
+        return held_response(message, others);
     }
     if (handoff.is_exact && handoff.condition) {
         return std::nullopt;
@@ -93,11 +91,18 @@ std::optional<Handoff> read_handoff(HttpRequest& request) {
     const QueryOptions options{own, {"handoff", "subject", "if_quiet_since"}};
     Handoff handoff{.verb = boost::to_lower_copy(boost::trim_copy(request.body)),
                     .subject = options.text("subject").value_or("")};
-    if ((options.text("handoff") && !options.flag("handoff")) || handoff.subject.empty() ||
-        (handoff.verb != "take" && handoff.verb != "release")) {
+    handoff.is_exact = handoff.verb == request.body;
+    // The option is not in the entry, so it cannot make plain words of what every reader counts.
+    const bool is_plain = options.text("handoff") && !options.flag("handoff") &&
+                          !(handoff.is_exact && options.text("if_quiet_since"));
+    if (is_plain || handoff.subject.empty() || (handoff.verb != "take" && handoff.verb != "release")) {
         return std::nullopt;
     }
-    handoff.is_exact = handoff.verb == request.body;
+    if (options.text("handoff") && !options.flag("handoff")) {
+        throw InputError(
+            fmt::format("with a subject and a condition, {} is always a hand-off; use other words",
+                        in_quotes(handoff.verb)));
+    }
     if (const std::optional<std::string> since = options.text("if_quiet_since")) {
         handoff.condition = read_entry_name("if_quiet_since", *since, options, "if_quiet_hash").index;
     }
@@ -131,6 +136,11 @@ void check_and_submit(boost::asio::io_context& loop, const HandoffRoutes& routes
 }
 
 }  // namespace
+
+HttpResponse held_response(const std::string& message, const std::vector<unsigned>& holders) {
+    return {.status = HttpStatus::conflict,
+            .body = to_line({{"error", "held"}, {"message", printable(message)}, {"holders", holders}})};
+}
 
 void read_holders(boost::asio::io_context& loop, const HttpHandler& read_log, const std::string& subject,
                   std::function<void(const Holders&, std::optional<HttpResponse>)> then) {

@@ -34,6 +34,8 @@ struct HandoffRoutes {
     HttpHandler submit;
 };
 
+[[nodiscard]] HttpResponse held_response(const std::string& message, const std::vector<unsigned>& holders);
+
 // Passes any other submit straight on. Throws InputError.
 void submit_with_handoff(boost::asio::io_context& loop, const HandoffRoutes& routes, HttpRequest request,
                          const ExchangePointer& exchange);

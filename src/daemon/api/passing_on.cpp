@@ -8,6 +8,7 @@
 #include "bundle/secrets.h"
 #include "core/port/directory.h"
 #include "core/service/console/command_record.h"
+#include "core/service/console/precedence.h"
 #include "core/service/console/tagging.h"
 #include "daemon/http/url.h"
 
@@ -18,8 +19,22 @@ namespace {
 struct Claims {
     std::set<NodeId> possible;
     std::set<NodeId> sure;
+    std::vector<const Submission*> retriable;  // a client may have put these into the log from elsewhere
+
+    // The heir would send it after such a one, unless their keys tell it better. One that has other targets,
+    // and may be a "close", must go all the same.
+    [[nodiscard]] bool hold_back(const Submission& urgent) const {
+        return std::ranges::any_of(retriable, [&](const Submission* later) {
+            return takes_a_target(*later, urgent) && !leaves_an_addressee(*later, urgent) &&
+                   !is_earlier(urgent.key_date, later->key_date).has_value() &&
+                   (urgent.needs_age || std::ranges::includes(later->targets, urgent.targets));
+        });
+    }
 
     void add(const Submission& urgent) {
+        if (is_uuid(urgent.retry_key)) {
+            retriable.push_back(&urgent);
+        }
         possible.insert(urgent.targets.begin(), urgent.targets.end());
         if ((urgent.first_try || urgent.retry_key.empty()) && !urgent.if_quiet_since &&
             urgent.waited == Duration{}) {
@@ -44,9 +59,10 @@ Candidate weigh(const CommandReport& report, const Claims& claims, const Passing
     const Duration waited =
         submission.waited + context.pace.real(context.now - report.submitted.value_or(context.now));
     const bool is_expired = submission.expiry && waited >= *submission.expiry;
-    const bool is_claimed = !submission.urgent && std::ranges::any_of(submission.targets, [&](NodeId unit) {
-        return claims.possible.contains(unit);
-    });
+    const bool is_claimed = submission.urgent ? claims.hold_back(submission)
+                                              : std::ranges::any_of(submission.targets, [&](NodeId unit) {
+                                                    return claims.possible.contains(unit);
+                                                });
     const std::array<std::pair<bool, const char*>, 5> obstacles{{
         {!report.submitted || submission.has_unknown_wait || submission.doubtful_wait > Duration{},
          "its age is unknown, as after a restart"},
@@ -61,7 +77,7 @@ Candidate weigh(const CommandReport& report, const Claims& claims, const Passing
 
     const bool needs_new_stamp = context.is_dropped || report.progress.state != CommandState::pending;
     std::ranges::copy_if(candidate.targets, std::back_inserter(candidate.reach), [&](NodeId unit) {
-        const bool is_taken = !submission.urgent && claims.sure.contains(unit);
+        const bool is_taken = is_claimed && claims.sure.contains(unit);
         return !needs_new_stamp || (!is_expired && !is_taken);
     });
     return candidate;

@@ -297,6 +297,7 @@ Bytes encode_precedence(const CommandRecord& record) {
     write_list(out, std::optional{record.submission.bystanders}, node_bits);
     out.flag(record.submission.needs_age);
     write_optional(out, record.taken_by);
+    write_list(out, std::optional{record.adopted_marks}, retry_tag_bits_max);
     out.flag(record.submission.key_date.has_value());
     if (const std::optional<KeyDate>& date = record.submission.key_date) {
         out.bits(date->clock, key_clock_bits);
@@ -317,6 +318,8 @@ bool decode_precedence(ByteView bytes, CommandRecord& record) {
     }
     record.submission.needs_age = in.flag();
     record.taken_by = read_optional(in, static_cast<Stamp>(log_index_max));
+    record.adopted_marks =
+        read_list<RetryTag>(in, passed_marks_max, retry_tag_bits_max).value_or(std::vector<RetryTag>{});
     if (in.flag()) {
         record.submission.key_date =
             KeyDate{static_cast<std::uint32_t>(in.bits(key_clock_bits)), in.bits(key_ms_bits)};

@@ -29,10 +29,11 @@ struct CommandRecord {
     bool is_judged = false;        // the log has said whether its entry is a repeat
     bool seems_new = false;        // so its index is told before that
     Claim claim = Claim::none;
-    bool has_latecomers = false;    // it has overtaken commands that came too late for its entry to name them
-    bool was_offered = false;       // to another console
-    std::optional<Stamp> taken_by;  // mesh time when it came, if its console knew that
-    std::uint64_t ended_at = 0;     // the sequence that was next when it settled
+    bool has_latecomers = false;  // it has overtaken commands that came too late for its entry to name them
+    bool was_offered = false;     // to another console
+    std::vector<TryMark> adopted_marks;  // the passed_marks of a later try
+    std::optional<Stamp> taken_by;       // mesh time when it came, if its console knew that
+    std::uint64_t ended_at = 0;          // the sequence that was next when it settled
 };
 
 [[nodiscard]] inline bool has_key(const CommandRecord& command) {

@@ -123,6 +123,9 @@ SubmitResult Console::submit(Instant now, Submission submission, std::optional<S
     targets.erase(std::unique(targets.begin(), targets.end()), targets.end());
     queue_.expire(now);
     std::optional<SubmitResult> answer = answer_retry(now, submission);
+    if (answer && !answer->refusal && submission.passed_marks && !submission.passed_marks->empty()) {
+        queue_.adopt_marks(answer->command.ticket, *submission.passed_marks);
+    }
     answer = answer ? answer : check(submission);
     answer = answer ? answer : std::move(obstacle);
     answer = answer ? answer : queue_.check_room(submission.urgent);

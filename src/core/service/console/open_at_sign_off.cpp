@@ -16,7 +16,8 @@ void OpenAtSignOff::describe(const CommandBook& book, NodeStatus& status) const 
     std::size_t pending = 0;
     for (const Ticket ticket : tickets_) {
         const BookedCommand* const command = book.find(ticket);
-        if (command == nullptr || command->told == CommandState::accepted) {
+        if (command == nullptr ||
+            (command->told == CommandState::accepted && command->progress.verdict != Verdict::overridden)) {
             continue;
         }
         if (is_settled(command->told)) {

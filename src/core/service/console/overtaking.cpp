@@ -136,6 +136,21 @@ void Overtaker::close_claim(BookedCommand& urgent, Claim ending) {
     open_.erase(urgent.sequence);
 }
 
+void Overtaker::adopt_marks(BookedCommand& urgent, const std::vector<TryMark>& marks) {
+    if (urgent.submission.passed_marks == marks || urgent.adopted_marks == marks ||
+        !book_.urgent().contains(urgent.sequence)) {
+        return;
+    }
+    urgent.adopted_marks = marks;
+    urgent.has_latecomers |= urgent.progress.state >= CommandState::pending;
+    if (urgent.claim == Claim::none) {  // the log answered it, so it has overtaken nothing here
+        urgent.submission.passed_marks = marks;
+    }
+    urgent.claim = urgent.claim == Claim::undecided ? urgent.claim : Claim::standing;
+    open_[urgent.sequence] = urgent.progress.ticket;
+    book_.save(urgent);
+}
+
 void Overtaker::wake_claims() {
     if (std::exchange(woken_at_, log_.state.judged.index) == log_.state.judged.index) {
         return;
@@ -390,7 +405,7 @@ std::optional<Passer> Overtaker::logged_cover_of(const BookedCommand& urgent) co
 }
 
 std::set<TryMark> Overtaker::marks_of(const BookedCommand& urgent, Naming naming) const {
-    std::set<TryMark> marks;
+    std::set<TryMark> marks{urgent.adopted_marks.begin(), urgent.adopted_marks.end()};
     if (const auto& passed = urgent.submission.passed_marks) {
         marks.insert(passed->begin(), passed->end());
     }

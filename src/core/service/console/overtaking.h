@@ -19,6 +19,8 @@ public:
     // Those that are undecided, or whose countermands the log lacks; oldest first.
     [[nodiscard]] std::vector<BookedCommand*> open_claims();
     void close_claim(BookedCommand& urgent, Claim ending);
+    // Its countermand names these too, by an entry of their own if need be.
+    void adopt_marks(BookedCommand& urgent, const std::vector<TryMark>& marks);
     // Reopens the dormant claims of the commands that are in the log by now.
     void wake_claims();
     // Lets its claim stand. Gives the commands in the line that have lost all their targets.

@@ -1,4 +1,4 @@
-// Three consoles and one log, with retries, restarts, cuts and passing on, against the rules of urgency.
+// Three consoles and one log, with retries, restarts, cuts, waits, lists and passing on.
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
@@ -131,6 +131,14 @@ private:
             }
         }
         submission.zone = choice < 7 ? "" : "north";
+        if (choice == 6 && number % 2 == 0) {  // a list of that zone and the third unit
+            submission.by_name = true;
+            submission.names_typed = 1;
+            submission.listed_zones = {"north"};
+            submission.numbered_units = {NodeId{13}};
+            submission.named_units = submission.numbered_units;
+        }
+        submission.waited = number % 3 == 0 ? 1s : 0s;
         submission.needs_age = keys_ == Keys::plain;
         submission.key_date = keys_ == Keys::dated
                                   ? std::optional{KeyDate{static_cast<std::uint32_t>(desk), number}}
@@ -152,7 +160,11 @@ private:
     void retry(std::size_t desk, std::size_t number) {
         note("{} takes a retry of {}", desk, number);
         commands_[number].was_retried = true;
-        give(desk, number, commands_[number].submission);
+        Submission again = commands_[number].submission;
+        if (again.waited > 0s && !again.expiry) {
+            again.waited += now_ - commands_[number].given;
+        }
+        give(desk, number, again);
     }
 
     void pass_on(std::size_t desk, std::size_t number) {
@@ -162,7 +174,7 @@ private:
             !home.progress(command.ticket).cancelled_by) {
             note("{} is passed {}", desk, number);
             Submission passed = command.submission;
-            passed.waited = now_ - command.given;
+            passed.waited += now_ - command.given;
             passed.passed_marks = home.queue().offer(command.ticket);
             give(desk, number, passed);
         }

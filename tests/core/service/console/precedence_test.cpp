@@ -50,6 +50,22 @@ TEST(Precedence, ACommandThatWasGivenFirstIsOlderThoughItComesLater) {
     EXPECT_EQ(rig.deliver(other.stamp_entry()).verdict, Verdict::repeat);
 }
 
+TEST(Precedence, ATrueWaitDoesNotMakeTheFirstTryPassForARetry) {
+    ConsoleRig rig;
+    ConsoleRig other{1, NodeId{2}};
+    const Ticket open = rig.submit(lasting("open", {gate}));
+    rig.now += 10s;
+    rig.logged_by = rig.now - 3s;
+    const Submission close = after(3s, keyed('1', urgent("close", {gate})));
+    rig.submit(close);
+    other.admit();
+    other.submit(close);
+    rig.deliver(other.stamp_entry());
+    rig.admit();
+    rig.stamp();
+    EXPECT_EQ(rig.state(open), cancelled);
+}
+
 TEST(Precedence, TwoCommandsWithOneRoughDateKeepTheirOrder) {
     ConsoleRig rig;
     rig.submit(after(900ms, urgent("close", {gate})));
@@ -173,6 +189,39 @@ TEST(Precedence, APassedOneOvertakesWhatTheHeirTookBeforeItWasGiven) {
     rig.submit(close);
     EXPECT_EQ(rig.state(older), cancelled);
     EXPECT_EQ(rig.state(newer), queued);
+}
+
+TEST(Precedence, APassedOneKeepsItsCountermandThoughItWasRetriedThereBefore) {
+    ConsoleRig leaver;
+    ConsoleRig heir{1, NodeId{2}};
+    const Submission open = keyed('1', lasting("open", {gate}));
+    Submission close = keyed('2', urgent("close", {gate}));
+    leaver.submit(open);
+    const Ticket ticket = leaver.submit(close);
+    heir.admit();
+    heir.submit(close);
+    heir.deliver(heir.stamp_entry());
+    heir.queue().on_accepted(heir.now, heir.source.stamp);
+    close.passed_marks = leaver.queue().offer(ticket);
+    heir.submit(close);
+    heir.be_heard();
+    while (heir.queue().has_next()) {
+        heir.deliver(heir.stamp_entry());
+    }
+    EXPECT_EQ(heir.state(heir.submit(open)), unsent);
+}
+
+TEST(Precedence, OpenBugAnEndedCommandToAZoneIsNamedHoweverManyEndedSince) {
+    ConsoleRig rig;
+    constexpr std::size_t ended = 17;
+    for (std::size_t number = 0; number < ended; ++number) {
+        rig.submit(
+            to_north({.payload = bytes_of("open"), .retry_key = std::to_string(number), .targets = {siren}}));
+    }
+    rig.queue().on_timer(rig.now += expiry_default);
+    rig.submit(urgent("close", {gate}));
+    rig.admit();
+    expect_open_bug([&] { EXPECT_EQ(open_entry(1, rig.stamp_entry()).overtaken.size(), ended); });
 }
 
 TEST(Precedence, NoRoutineCommandPassesAHeldOneToAZoneThatItsTargetMayJoin) {
