@@ -62,6 +62,15 @@ std::set<NodeId> listed_ids(const Register& known, std::size_t orders) {
     return ids;
 }
 
+// Release 2.0.0 raised no revision for a unit's first name, so that passes for a founding one.
+bool lacks_a_founding_name(const MeshRecords& records, const Register& known) {
+    const RosterLog present = present_roster(records, known);
+    return std::ranges::any_of(known.mesh.config.directory.units, [&](const UnitLabel& unit) {
+        return records.shown && !unit.name.empty() && records.shown->label_of(unit.id).name.empty() &&
+               !present.holder(unit.id).is_retired && present.directory().label_of(unit.id).name == unit.name;
+    });
+}
+
 // A restatement takes away every label that it does not give.
 void require_whole_roster(const Roster& roster, const Register& known) {
     for (const NodeId id : all_ids(known)) {
@@ -166,7 +175,8 @@ void order_labels(const Roster& roster, bool renames, const MeshRecords& records
     }
     const RosterLog coming = coming_roster(records, known);
     const bool bundles_disagree =
-        std::max(records.founding_revision, known.mesh.config.directory.revision) > 0;
+        std::max(records.founding_revision, known.mesh.config.directory.revision) > 0 ||
+        lacks_a_founding_name(records, known);
     LabelChange change{.restates = renames && bundles_disagree && !coming.restated_at(),
                        .salt = fresh_number(),
                        .bundles_disagree = bundles_disagree};

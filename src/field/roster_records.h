@@ -13,6 +13,7 @@ struct MeshRecords {
     std::map<LogIndex, Bytes> in_force;   // those, and the enrolments that have counted
     std::uint32_t founding_revision = 0;  // the highest of release 2.0.0 that any bundle is known to have
     bool is_whole = false;                // the node knows that it lacks none
+    std::optional<Directory> shown;       // the names that the node itself goes by
 };
 
 // In all of these, the register must have the mesh's orders.

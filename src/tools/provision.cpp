@@ -201,6 +201,20 @@ void require_all_awaited(const ProvisionOptions& options, const Roster& roster) 
     }
 }
 
+// The mesh may have taken a replacement that an earlier release's register still has as open. No console's
+// bundle can have that unit's key until the register has it as done.
+void finish_former_orders(const ProvisionOptions& options, OrderDesk& desk, Output& output) {
+    if (const Register known = read_register(options.desk.folder);
+        !known.renews_consoles || voided_after(known.history, known.history.confirmed).empty()) {
+        return;
+    }
+    if (const std::string obstacle = shut_out_former_units(options.desk, desk, output); !obstacle.empty()) {
+        throw CommandFailure(
+            ExitCode::undecided,
+            fmt::format("An order from before the upgrade is unfinished. {}\nRun this again", obstacle));
+    }
+}
+
 RosterChanged change_at_console(const ProvisionOptions& options, const Roster& roster, Output& output) {
     require_extensible(roster, options.replace, options.desk.folder);
     OrderDesk desk = reach_console(options.desk);
@@ -220,6 +234,7 @@ RosterChanged change_at_console(const ProvisionOptions& options, const Roster& r
                                          "changed yet. {}\nRun this again, or `emberline revoke` with no id",
                                          obstacle));
     }
+    finish_former_orders(options, desk, output);
     return changed;
 }
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "cli/frame/wording.h"
+#include "cli/operate/log_source.h"
 #include "tools/field_check.h"
 
 namespace emberline {
@@ -98,6 +99,7 @@ RosterChanged change_roster(const OrderDeskOptions& options, OrderDesk& desk, co
     if (!desk.wait_until(knows_roster, output)) {
         give_up("Nothing was signed, since this console has not caught up.");
     }
+    before.shown = read_directory(options.node);
     AdminHistory history = sign(options, desk, before, roster, renames, retire);
     if (!desk.see_through(history, false, output)) {
         give_up("The change is signed, but not yet in force.");

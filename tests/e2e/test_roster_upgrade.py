@@ -110,6 +110,16 @@ def test_the_upgrade_keeps_every_reading_and_ends_the_disagreement(field: Field,
     assert reached(field.base, "zone:north") == [4, 8, 9]
 
 
+def test_a_console_finishes_the_replacement_that_the_register_has_as_open(field: Field) -> None:
+    def withholds_keys() -> Any:
+        return json.loads((field.folder / "mesh.json").read_text())["renews_consoles"]
+
+    start(field, field.provision()["to_install_again"])
+    assert withholds_keys()
+    field.change("--rename")
+    assert not withholds_keys()
+
+
 def test_a_spare_of_that_release_is_listed_for_no_running_console_and_shuts_none_out(field: Field,
                                                                                      tmp_path: Path) -> None:
     shutil.rmtree(field.folder)

@@ -82,6 +82,15 @@ bool may_decide(const Entry& other, const Entry& entry) {
     return (other_tag && have_same_hash(*other_tag, tag)) || std::ranges::any_of(marks_in(other), names_it);
 }
 
+// A repeat cancels nothing, and a node that started late may not know whether the urgent entry is one. Its
+// console keeps clear of that entry all the same, before it has stamped its own.
+Kind effect_of(const Entry& urgent, const Entry& later, const LogState& log, const Repeats::Reader& read) {
+    const std::optional<StoredEntry> stored =
+        log.base.index > 0 && later.stamp > 0 ? read(urgent.index) : std::nullopt;
+    return stored && stored->stamp == urgent.stamp && stored->verdict == Verdict::unknown ? Kind::unknown
+                                                                                          : Kind::cancelled;
+}
+
 }  // namespace
 
 Repeats::Repeats(const LogState& log, Reader read, TryIndex index)
@@ -180,7 +189,7 @@ EarlierTry Repeats::first_of(const Entry& entry, const TryTag& tag) const {
 Kind Repeats::cancellation_of(const Entry& entry, const TryTag& tag) const {
     return search_urgent(mark_of(tag, entry.payload), entry.index, [&](const Entry& countermand) {
         const bool is_spared = keeps_clear_of(entry, countermand);
-        return is_spared ? Kind::none : Kind::cancelled;
+        return is_spared ? Kind::none : effect_of(countermand, entry, log_, read_);
     });
 }
 
@@ -223,7 +232,8 @@ Kind Repeats::yielding_of(const Entry& entry, Yields when) const {
                 tag && mark_of(shortened(*tag), later.payload) == mark && yields_to(entry, later, when);
             const bool all_can_check = later.proof.kind != ProofKind::macs ||
                                        (!entry.zone && std::ranges::includes(later.targets, entry.targets));
-            return is_it && all_can_check ? if_sound(later, Kind::cancelled) : Kind::none;
+            return is_it && all_can_check ? if_sound(later, effect_of(later, entry, log_, read_))
+                                          : Kind::none;
         };
         if (const Kind kind = search(mark, entry.index, weigh).kind; kind != Kind::none) {
             return kind;
@@ -242,7 +252,7 @@ Kind Repeats::passing_of(const Entry& entry) const {
         if (!follows) {
             return Kind::unknown;
         }
-        return *follows ? Kind::cancelled : Kind::none;
+        return *follows ? effect_of(urgent, entry, log_, read_) : Kind::none;
     });
 }
 

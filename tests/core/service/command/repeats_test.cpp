@@ -139,6 +139,18 @@ TEST_F(Repeat, ANodeThatStartedLateGoesByTheConsolesWordOrSaysUnknown) {
     EXPECT_EQ(judged(sent_to({gate})), applies);
 }
 
+TEST_F(Repeat, AnUrgentEntryThatMayBeARepeatCancelsNothingForSure) {
+    LogRig mesh;
+    mesh.grow_to(5);
+    node.log->jump_to(mesh.log->tip());
+    node.log->start_at_present();
+    Entry stop = tagged(close, {.hash = 1});
+    stop.payload = bytes_of("stop");
+    stop.overtaken = {mark_of(try_tag_of(close).value(), close.payload)};
+    ASSERT_EQ(judged(stop), unknown);
+    EXPECT_EQ(judged(close), unknown);
+}
+
 // The first try had yet to reach the retry's console.
 TEST_F(Repeat, ANodeThatSkippedATryWhichTheConsoleNeverHeardDoesNotActOnTheRetry) {
     const Entry each_try = tagged(close, {.hash = 1, .is_checked = true});

@@ -1,0 +1,31 @@
+"""Open bugs of exports and the timeline."""
+
+import uuid
+
+from live_mesh import eventually
+from open_bug import open_bug, promise
+from small_cluster import rows_of
+from test_console_page_faults import boot
+from test_timeline import cells
+from test_true_records import run  # noqa: F401
+
+pytestmark = open_bug
+
+
+def test_a_damaged_record_does_not_keep_sound_entries_from_being_exported(lone_console, run):  # noqa: F811
+    console = lone_console
+    console.send("close", wait="delivered")
+    console.stop()
+    for file in console.data.glob("node.db*"):
+        file.write_bytes(file.read_bytes().replace(b"console/last-id", b"console/last-if"))
+    run("log", "export", "log.jsonl", "--bundle", console.bundle, "--data", console.data)
+    promise((console.mesh.folder / "log.jsonl").exists())
+
+
+def test_a_command_that_another_console_sent_is_in_the_timeline_once(mesh, run):  # noqa: F811
+    (leaving, heir), key = mesh.consoles, str(uuid.uuid4())
+    boot(leaving, in_reach=False)
+    eventually(lambda: leaving.submit("close", wait="queued", expiry_s="never", retry_key=key).status == 200)
+    heir.send("close", wait="delivered", retry_key=key)
+    run("timeline", leaving.data, heir.data, "--out", "all.csv")
+    promise(cells(rows_of(mesh.folder / "all.csv"), "command", "text") == [("close",)])
