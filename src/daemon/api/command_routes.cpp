@@ -87,6 +87,8 @@ Submission read_submission(const QueryOptions& options, const std::string& body,
         submission.zone = parse_filter(list, std::nullopt, roster).zone;  // not yet folded
     }
     submission.address_fault = std::move(address_fault);
+    submission.roster_number = roster.number();
+    submission.keeps_roster_number = targets.by_name;
     if (const std::optional<EntryName> condition = read_condition(options)) {
         submission.if_quiet_since = condition->index;
         submission.quiet_hash = condition->hash;

@@ -127,7 +127,7 @@ void sign_key_pages(const Authority& authority, const std::map<NodeId, Role>& ro
     const auto number = static_cast<KeyNumber>(history.orders.size());
     const MeshKey key = key_made_by(authority, history.orders.back());
     // An id that was revoked earlier gets a wrap for its next bundle, which this copy may not know of.
-    const std::set<NodeId> leaving = voided_after(history, confirmed_key(history));
+    const std::set<NodeId> leaving = revoked_after(history, confirmed_key(history));
     std::vector<KeyPage> pages(1);
     std::set<NodeId> nodes = history.strangers;
     std::ranges::copy(std::views::keys(roles), std::inserter(nodes, nodes.end()));

@@ -48,8 +48,10 @@ struct Submission {
     std::vector<NameCode> quiet_zones;  // the console fills these in
     bool by_name = false;               // its client gave a target's name
     AdminNumber roster_number = 0;      // of the last change to the roster that the console knew then
-    Duration waited{};                  // on its way here, at most; its expiry and its age count that too
-    bool has_unknown_wait = false;      // it may have been on its way for any time, which only its age counts
+    bool keeps_roster_number =
+        false;                      // its host has looked its names up under that one, maybe before a change
+    Duration waited{};              // on its way here, at most; its expiry and its age count that too
+    bool has_unknown_wait = false;  // it may have been on its way for any time, which only its age counts
     std::uint64_t names_typed =
         0;                      // a hash of the units' names, which may mean others by the time of a retry
     std::string address_fault;  // why its targets are not known; only a retry gets past that

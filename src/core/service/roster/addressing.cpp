@@ -43,7 +43,7 @@ std::optional<std::string> complete_address(Submission& submission, const Roster
     submission.former_subject = other_spelling(submission.subject);
     submission.subject = plain_name(submission.subject);
     submission.quiet_zones.clear();
-    if (!submission.passed_marks) {
+    if (!submission.passed_marks && !submission.keeps_roster_number) {
         submission.roster_number = roster.number();
     }
     if (!submission.zone.empty()) {
