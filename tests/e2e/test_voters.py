@@ -1,6 +1,8 @@
 """What the operator's tools say about voters that are missing or needed."""
 
 import shutil
+import signal
+import time
 
 from live_mesh import PATIENCE_S, eventually
 
@@ -151,3 +153,28 @@ def test_sign_off_says_to_leave_a_console_on_whose_vote_is_needed(make_mesh, cli
     assert "can be switched off" in cli("sign-off", "--data", mesh.consoles[2].data).stdout
     eventually(lambda: 3 not in mesh.consoles[1].status()["sources"])
     assert "leave this console on" in cli("sign-off", "--data", mesh.consoles[1].data, code=1).stdout
+
+
+def test_go_on_signs_no_second_order_against_voters_that_have_come_back(mesh, cli):
+    console = mesh.consoles[0]
+    console.send(b"before")
+    # Without the fifth, which it does not name, the order cannot take effect.
+    away = mesh.relays[:4]
+    for relay in mesh.relays:
+        relay.kill()
+    console.send(b"waits", wait="queued")
+    eventually(lambda: len(console.status()["voters_missing"]) == 5 and console.status()["pause"])
+    stuck = console.status()["view"]
+    tool = mesh.spawn("go-on", "--register", "bundles", "--data", console.data, "--view", stuck,
+                      "--gone", ",".join(str(relay.id) for relay in away), "--timeout", 3600)
+    eventually(lambda: console.status()["go_on_serial"])
+    tool.send_signal(signal.SIGSTOP)
+    for relay in away:
+        relay.start()
+    eventually(lambda: console.status()["view"] > stuck)
+    console.send(b"after")
+    tool.send_signal(signal.SIGCONT)
+    time.sleep(3)
+    status = console.status()
+    assert status["go_on_serial"] == 0
+    assert {relay.id for relay in away} <= set(status["voters"])

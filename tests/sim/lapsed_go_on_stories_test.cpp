@@ -1,6 +1,7 @@
 // An order to go on that is needless, or whose stand-in fails, leaves the sound mesh working.
 #include "sim/simulated_register.h"
 #include "sim/stories.h"
+#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -90,6 +91,21 @@ TEST(LapsedGoOnStory, NodesCatchUpBesideARelayThatHasGoneOnAlone) {
     for (const NodeId unit : away) {
         EXPECT_TRUE(mesh.run_until([&] { return mesh.delivered_count(unit) == 1 + missed; }, 200s));
     }
+}
+
+TEST(OpenBug, AnEmptiedConsoleJoinsTheWorkingMeshBesideARelayThatHasGoneOnAlone) {
+    Story story;
+    Mesh& mesh = story.mesh;
+    story.order_at_cut_off_relay();
+    ASSERT_TRUE(story.goes_on_within(2min));
+    mesh.heal();
+    mesh.run_for(2min);
+    mesh.crash(node(1));
+    mesh.act(ActionKind::wipe_disk, node(1));
+    mesh.boot(node(1));
+    const bool is_captured =
+        mesh.run_until([&] { return mesh.status(node(1)).view >= go_on_view_step; }, 2min);
+    expect_open_bug([&] { EXPECT_FALSE(is_captured); });
 }
 
 }  // namespace

@@ -1,6 +1,5 @@
 // The known issues of a mesh that has only just begun. Each story states the promise, and is expected to miss
 // it.
-#include "core/transport/plan/plan_codec.h"
 #include "scenario/provisioning.h"
 #include "sim/stories.h"
 #include "support/open_bug.h"
@@ -55,26 +54,6 @@ TEST(OpenBug, VotersThatRestartInTheWaitForConsolesCostOnlyOneMoreWait) {
     cut_power(mesh, voters);
     const double resumed = resume_time(mesh);
     expect_open_bug([&] { EXPECT_LT(resumed, 150) << "one wait takes two minutes"; });
-}
-
-// Each relay gets one slot. With no plan the queue is gone in about 10 s.
-TEST(OpenBug, ANewLineLeavesAPlanThatStarvesIt) {
-    Scenario scenario = field(line_of(10), 1);
-    scenario.radio.loss_min = 0.1;
-    scenario.radio.loss_max = 0.4;
-    add_load(scenario, {node(1)}, 40, 20s, 30s);
-    Mesh mesh{scenario};
-    warm_up(mesh);
-    FieldPlan plan{.summary = {.number = 1, .planner = node(1), .pace = 97}};
-    for (int relay = 2; relay <= 10; ++relay) {
-        plan.slots[node(relay)] = only_slot(3 * relay);
-    }
-    for (const Notice& page : plan_notices(plan, mesh.status(node(1)).mesh_time.value())) {
-        mesh.host(node(1)).hear_notice(page);
-    }
-    mesh.run_for(30s);
-    const double resumed = resume_time(mesh);
-    expect_open_bug([&] { EXPECT_LT(resumed, 60); });
 }
 
 }  // namespace

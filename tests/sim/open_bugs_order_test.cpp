@@ -78,6 +78,18 @@ SEEDED_STORY(OpenBug, ItTakesNoLongerIfNoConsoleReturns) {
     figure("added_s", with_none - usual);
 }
 
+TEST(OpenBug, TheOrderResumesIfTheRelaysCardsLoseAllOfAShortBoot) {
+    Mesh mesh{field(yard_of(10), 1)};
+    warm_up(mesh);
+    for (const ActionKind kind : {ActionKind::copy_disk, ActionKind::restore_disk}) {
+        ASSERT_TRUE(makes_progress(mesh, 1min));
+        std::ranges::for_each(mesh.nodes(), [&](NodeId id) { mesh.crash(id); });
+        std::ranges::for_each(nodes(2, 10), [&](NodeId relay) { mesh.act(kind, relay); });
+        std::ranges::for_each(mesh.nodes(), [&](NodeId id) { mesh.boot(id); });
+    }
+    expect_open_bug([&] { EXPECT_TRUE(makes_progress(mesh, 5min)); });
+}
+
 TEST(OpenBug, AMeshOfSixBeginsThoughOneUnitIsDeadOnArrival) {
     Scenario scenario = field(yard_of(6), 1);
     add_fault(scenario, FaultKind::crash, {node(6)}, -scenario.warmup);

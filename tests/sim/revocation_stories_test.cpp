@@ -473,9 +473,10 @@ TEST(RevocationStory, AnAddedConsolesOrderGoesBeforeEvenAnUrgentCommandOfAnEarli
 TEST(RevocationStory, TheKeyWaitsUntilTheVotersThatRemainHaveTheLog) {
     Story story{field(yard_of(3), 1)};
     Mesh& mesh = story.mesh;
-    mesh.crash(node(2));
     story.office.sign({.revoked = {node(3)}});
     ASSERT_TRUE(story.office.hand_to(node(1)));
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(node(1)).voters.size() == 2; }, 40s));
+    mesh.crash(node(2));
     mesh.run_for(40s);
     ASSERT_THAT(mesh.status(node(1)).voters, Not(Contains(node(3))));
     EXPECT_EQ(story.key_of(node(1)), 0);

@@ -2,6 +2,7 @@
 // truth.
 #include "sim/simulated_register.h"
 #include "sim/stories.h"
+#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -70,6 +71,17 @@ TEST(SeatStory, AfterAPowerCutNobodyWaitsForARetiredUnit) {
     EXPECT_TRUE(accepts(yard.mesh, 3min));
 }
 
+// Release 3.0.0 left it its seat for good, and an upgrade restarts every unit.
+TEST(OpenBug, NobodyWaitsForARetiredUnitThatStillHadItsSeatAtAPowerCut) {
+    Yard yard{6};
+    yard.mesh.crash(node(6));
+    yard.office.retire({node(6)});
+    ASSERT_TRUE(yard.office.hand_to(node(1)));
+    yard.mesh.run_for(5s);
+    restart(yard.mesh, nodes(1, 5));
+    expect_open_bug([&] { EXPECT_TRUE(accepts(yard.mesh, 3min)); });
+}
+
 // The model: the retired lose their seats exactly if most of the others run.
 TEST(SeatStory, RetiredVotersLeaveUnlessTheRestWouldBeNoQuorum) {
     for (std::size_t units = 2; units <= 6; ++units) {
@@ -99,6 +111,41 @@ TEST(SeatStory, ARetiredVoterKeepsItsSeatIfTheRestWouldNeedAConsoleThatHasSigned
     yard.mesh.boot(node(2));
     yard.mesh.run_for(2min);
     EXPECT_THAT(yard.mesh.status(node(1)).voters, UnorderedElementsAreArray(nodes(1, 2)));
+}
+
+// The model: the revoked lose their seats, and the key changes, exactly if most of the others stay on.
+TEST(SeatStory, RevokedVotersLeaveUnlessTheRestWouldBeNoQuorum) {
+    for (std::size_t units = 3; units <= 5; ++units) {
+        for (std::size_t dead = 0; 2 * dead < units; ++dead) {
+            for (std::size_t kept = dead + 1; kept < units; ++kept) {
+                SCOPED_TRACE(testing::Message()
+                             << units << " units, " << kept << " kept, " << dead << " dead");
+                Yard yard{units};
+                switch_off(yard.mesh, nodes(2, dead + 1));
+                yard.office.sign({.revoked = nodes(kept + 1, units)});
+                ASSERT_TRUE(yard.office.hand_to(node(1)));
+                yard.mesh.run_for(45s);
+                EXPECT_EQ(yard.office.has_taken_effect(node(1)), 2 * dead < kept);
+                EXPECT_TRUE(accepts(yard.mesh));
+                if (dead > 0) {
+                    yard.retire(nodes(2, dead + 1));
+                }
+            }
+        }
+    }
+}
+
+TEST(SeatStory, AChangeOfKeyWaitsIfTheRestWouldNeedAConsoleThatHasSignedOff) {
+    Yard yard{3, 2};
+    ASSERT_TRUE(signs_off(yard.mesh, node(2)));
+    yard.office.sign({.revoked = {node(3)}});
+    ASSERT_TRUE(yard.office.hand_to(node(1)));
+    yard.mesh.run_for(1min);
+    yard.mesh.crash(node(2));
+    EXPECT_TRUE(accepts(yard.mesh));
+
+    yard.mesh.boot(node(2));
+    EXPECT_TRUE(yard.mesh.run_until([&] { return yard.office.has_taken_effect(node(1)); }, 2min));
 }
 
 TEST(SeatStory, ARelayWithTheIdOfAFormerConsoleVotesLikeAnyOther) {
@@ -209,6 +256,46 @@ TEST(SeatStory, DeadVotersShowWhileNoConsoleIsAdmittedAndSoDoesTheirReturn) {
     mesh.boot(node(5));
     mesh.run_for(1min);
     EXPECT_EQ(mesh.status(node(2)).voters_to_spare, 2);
+}
+
+// In seconds, at the worst, while no console is admitted.
+double time_for_a_death_to_show() {
+    Duration longest{};
+    for (Duration idle = 0s; idle < 5min; idle += 23s) {
+        Mesh mesh{field(yard_of(5), 1)};
+        warm_up(mesh);
+        EXPECT_TRUE(signs_off(mesh, node(1)));
+        mesh.run_for(idle);
+        mesh.crash(node(5));
+        const TrueTime died = mesh.now();
+        EXPECT_TRUE(mesh.run_until([&] { return !mesh.status(node(2)).voters_missing.empty(); }, 3min));
+        longest = std::max<Duration>(longest, mesh.now() - died);
+    }
+    return to_seconds(longest);
+}
+
+TEST(SeatStory, AndTheyShowIn80SecondsWheneverTheyDie) {
+    EXPECT_LE(time_for_a_death_to_show(), 80);
+}
+
+TEST(OpenBug, ADeadVoterShowsInAMinuteWhileNoConsoleIsAdmitted) {
+    const double longest = time_for_a_death_to_show();
+    expect_open_bug([&] { EXPECT_LE(longest, 60); });
+}
+
+TEST(SeatStory, YetAFieldWithNoConsoleKeepsItsVotersAndTheIdleBound) {
+    constexpr std::size_t units = 100;
+    Mesh mesh{field(grid_of(units), 1)};
+    warm_up(mesh);
+    ASSERT_TRUE(signs_off(mesh, node(1)));
+    mesh.crash(node(1));
+    mesh.run_for(10min);
+    const ViewNumber view = mesh.status(node(2)).view;
+    double frames = 0;
+    mesh.on_air = [&](const AirRecord&) { ++frames; };
+    mesh.run_for(10min);
+    EXPECT_LE(frames / units / to_seconds(10min), 0.1);
+    EXPECT_EQ(mesh.status(node(2)).view, view);
 }
 
 }  // namespace

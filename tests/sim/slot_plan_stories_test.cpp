@@ -1,4 +1,5 @@
 // A slot plan affects only speed.
+#include "core/transport/plan/plan_codec.h"
 #include "sim/stories.h"
 #include "sim/swarm/rival_plans.h"
 
@@ -78,6 +79,27 @@ TEST(SlotPlanStory, AFireBringsANewPlanUnderLoadAndTheOldOneServesMeanwhile) {
     }
     EXPECT_TRUE(all_come_to_follow(mesh, 2, 1min));
     EXPECT_TRUE(makes_progress(mesh));
+}
+
+// Each relay gets one slot. With no plan the queue is gone in about 10 s.
+TEST(SlotPlanStory, ANewLineLeavesAPlanThatStarvesIt) {
+    Scenario scenario = field(line_of(10), 1);
+    scenario.radio.loss_min = 0.1;
+    scenario.radio.loss_max = 0.4;
+    add_load(scenario, {node(1)}, 40, 20s, 30s);
+    Mesh mesh{scenario};
+    warm_up(mesh);
+    FieldPlan plan{.summary = {.number = 1, .planner = node(1), .pace = 97}};
+    for (int relay = 2; relay <= 10; ++relay) {
+        plan.slots[node(relay)] = only_slot(3 * relay);
+    }
+    for (const Notice& page : plan_notices(plan, mesh.status(node(1)).mesh_time.value())) {
+        mesh.host(node(1)).hear_notice(page);
+    }
+    mesh.run_for(30s);
+    const TrueTime from = mesh.now();
+    EXPECT_TRUE(makes_progress(mesh, 10min));
+    EXPECT_LT(to_seconds(mesh.now() - from), 60);
 }
 
 }  // namespace

@@ -131,4 +131,28 @@ std::optional<std::string> GoOnOperator::bring_back_voters(Duration limit,
     return problem ? problem : find_breach(mesh_, mesh_.running());
 }
 
+std::optional<std::string> GoOnOperator::interrupt_an_order(Duration limit,
+                                                            const std::set<NodeId>& forgetful) {
+    const std::vector<NodeId> running = mesh_.running();
+    const NodeId relay = draw_one(random_, running);
+    const NodeStatus status = mesh_.status(relay);
+    std::vector<NodeId> gone = status.voters;
+    std::erase(gone, relay);
+    const auto is_seated = [this](NodeId node) {
+        return mesh_.host(node).is_running() && mesh_.status(node).voter;
+    };
+    if (mesh_.host(relay).config().role == Role::console ||
+        !holds_together_without(plot_.scenario, {relay}) ||
+        2 * std::ranges::count_if(gone, is_seated) <= std::ssize(status.voters)) {
+        return std::nullopt;
+    }
+    watch_.say(relay, "is told to go on alone");
+    office_.order_to_go_on(relay, gone);
+    mesh_.run_for(random_.between(0s, 10s));
+    watch_.say(relay, "is destroyed");
+    mesh_.crash(relay);
+    const std::optional<std::string> problem = demand_progress(mesh_, mesh_.running(), limit, forgetful);
+    return problem ? "after an interrupted order to go on, " + *problem : find_breach(mesh_, mesh_.running());
+}
+
 }  // namespace emberline

@@ -22,6 +22,10 @@ public:
     // alarm is emptied too. Returns what is wrong, unless all then have the log.
     [[nodiscard]] std::optional<std::string> bring_back_voters(Duration limit,
                                                                const std::set<NodeId>& forgetful);
+    // A relay of the working mesh is told to go on alone, and dies too soon. Returns what is wrong, unless
+    // the rest resume.
+    [[nodiscard]] std::optional<std::string> interrupt_an_order(Duration limit,
+                                                                const std::set<NodeId>& forgetful);
 
 private:
     void start_empty(NodeId node);

@@ -100,6 +100,9 @@ private:
         if (!problem) {
             result_.failure = go_on_.bring_back_voters(recovery_limit, forgetful_);
         }
+        if (!result_.failure && plot_.traits.has(Trait::go_on)) {
+            result_.failure = go_on_.interrupt_an_order(recovery_limit, forgetful_);
+        }
     }
 
     // Damage may lie unnoticed until the last whole copy of that entry has been shut out.

@@ -35,16 +35,27 @@ std::vector<Seating> first_seating(const ViewChangeState& view_change) {
     return seated;
 }
 
-// A seat that is given up must leave a majority that runs, so the voters that stay show that first.
-bool have_the_rest_answered(const ViewChangeState& view_change, VoterSet barred) {
+// A seat that is given up must leave a majority that runs, so the voters that stay show that first. If all
+// are barred, one that answers stays, until a replacement volunteers.
+VoterSet seats_to_give_up(const ViewChangeState& view_change, VoterSet barred) {
     const View& view = view_change.view();
-    const VoterSet called = view_change.call().voter_indexes & ~leaving_voter_indexes(view_change);
-    int answers = 0;
+    VoterSet answered = 0;
     for (const auto& [node, offer] : view_change.offers()) {
         const std::optional<VoterIndex> voter_index = view.voter_index_of(node);
-        answers += voter_index && (called & bit(*voter_index)) != 0 && view_change.is_fresh(offer) ? 1 : 0;
+        answered |= voter_index && view_change.is_fresh(offer) ? bit(*voter_index) : 0;
     }
-    return 2 * answers > std::ssize(view.voters) - std::popcount(barred);
+    answered &= view_change.call().voter_indexes;
+    // Views may end faster than any call is made.
+    for (const auto& [voter_index, promise] : view_change.promises()) {
+        const bool counts =
+            promise.memory != Memory::blank && promise.ballot.round == view_change.latest_round_number();
+        answered |= counts ? bit(voter_index) : 0;
+    }
+    if (barred == view.all_voters() && answered != 0) {
+        return barred & ~std::bit_floor(answered);
+    }
+    const int staying = std::popcount(answered & ~leaving_voter_indexes(view_change));
+    return 2 * staying > std::ssize(view.voters) - std::popcount(barred) ? barred : 0;
 }
 
 SourceSet barred_source_indexes(const ViewChangeState& view_change) {
@@ -82,8 +93,8 @@ std::vector<Seating> next_seating(const ViewChangeState& view_change) {
     std::erase_if(spare, [&](const auto& offer) { return !view_change.is_fresh(offer.second); });
     const VoterSet silent = silent_voter_indexes(view_change);
     const VoterSet barred = barred_voter_indexes(view_change);
-    const bool removes_seats = barred != 0 && (view_change.barred().removes_seats || view_change.go_on() ||
-                                               have_the_rest_answered(view_change, barred));
+    const VoterSet given_up =
+        barred == 0 || view_change.go_on() ? barred : seats_to_give_up(view_change, barred);
     std::size_t seats = view.voters.size();
     auto next_spare = spare.begin();
     std::vector<Seating> seated;
@@ -93,7 +104,7 @@ std::vector<Seating> next_seating(const ViewChangeState& view_change) {
             next_spare != spare.end()) {
             seated.push_back({voter_index, {next_spare->first, next_spare->second.boot}});
             ++next_spare;
-        } else if ((barred & bit(voter_index)) != 0 && removes_seats && seats > 1) {
+        } else if ((given_up & bit(voter_index)) != 0 && seats > 1) {
             seated.push_back({voter_index, {}});
             --seats;
         } else if (promise != view_change.promises().end() && promise->second.memory != Memory::named) {

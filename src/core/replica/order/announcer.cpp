@@ -22,7 +22,7 @@ void Announcer::save_proposal() {
     const std::optional<Proposal>& proposal = common_.view_change.proposal();
     if (!write_ && proposal && proposal->ballot > saved_) {
         saved_ = proposal->ballot;
-        write_ = common_.records.save_proposal(*proposal);
+        write_ = ballot_ == 0 ? common_.records.save_proposal(*proposal) : go_on_.save(*proposal);
     }
 }
 
@@ -41,6 +41,9 @@ bool Announcer::are_orders_settled(Timers& timers, const Decision& decision) con
 
 void Announcer::step(Timers& timers) {
     ViewChangeState& view_change = common_.view_change;
+    if (std::exchange(ballot_, view_change.open_ballot()) != view_change.open_ballot()) {
+        start_view();
+    }
     const bool needs_console = !common_.view().sources.empty();
     if (role_ == Role::console && needs_console) {
         save_proposal();

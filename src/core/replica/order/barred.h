@@ -10,7 +10,6 @@ namespace emberline {
 // steers what they propose.
 struct Barred {
     std::set<NodeId> nodes;
-    bool removes_seats = false;       // a change of key waits for them, so their seats go whoever is left
     std::set<NodeId> added_consoles;  // the same orders name these, and no bundle lists them
     std::set<NodeId> relays;          // of `nodes`: a relay has that console's id now, and may vote
 

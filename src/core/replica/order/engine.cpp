@@ -50,7 +50,8 @@ Engine::Engine(const OrderContext& context, const Recovered& recovered, Instant 
     : records_(context.writes),
       saved_(read_records(recovered.records, context.config)),
       timeline_(saved_, records_, context.log, context.config.caps, context.on_history),
-      view_change_(context.gossip_store, saved_.committed_state.view, context.read_go_on),
+      view_change_(context.gossip_store, saved_.committed_state.view, context.read_go_on,
+                   [this](const Decision& decision) { return refuses(decision); }),
       width_(context.config, context.gossip_store, records_, saved_.width, now),
       common_{{context.config.id, context.boot},
               records_,
@@ -66,7 +67,8 @@ Engine::Engine(const OrderContext& context, const Recovered& recovered, Instant 
       seats_(common_, now),
       volunteer_(common_, context.config.role, context.seed),
       mover_(common_, context.config, Random{context.seed}.split()),
-      announcer_(common_, context.config.role),
+      go_on_(common_, lag_watch_, silence_, saved_),
+      announcer_(common_, go_on_, context.config.role),
       diagnosis_(common_, seats_, now),
       salvage_(context.config.id, context.writes, recovered.records, context.gossip_store, context.log, now),
       split_watch_(context.gossip_store),
@@ -131,6 +133,7 @@ void Engine::start_view(Instant now, Stamp void_after) {
     volunteer_.start_view(now, view);
     view_change_.start_view(view);
     silence_.start_view();
+    go_on_.start_view();
     announcer_.start_view();
 
     lag_watch_.restart(now);
@@ -141,11 +144,11 @@ void Engine::start_view(Instant now, Stamp void_after) {
     }
 }
 
-// In the middle of a view this seats a stand-in, of which the view names no boot, or seats a voter anew whose
-// log has given up its past. That one stays bound by what it has said.
+// In the middle of a view this seats a voter anew whose log has given up its past. That one stays bound by
+// what it has said.
 void Engine::seat_voter() {
     const View& view = timeline_.view();
-    if (const std::optional<VoterIndex> voter_index = view_change_.voter_index_of(common_.self.node)) {
+    if (const std::optional<VoterIndex> voter_index = view.voter_index_of(common_.self.node)) {
         const Vote& vote = voter_ ? voter_->vote() : saved_.vote;
         voter_ = std::make_unique<Voter>(common_, lag_watch_, silence_, *voter_index,
                                          memory_of(view.voters[*voter_index].boot),
@@ -158,18 +161,19 @@ void Engine::release_pool() {
     timeline_.pool().for_each([&](const Message& message) { released_.push_back(message); });
 }
 
+// The voters that it gave up may still run.
+bool Engine::refuses(const Decision& decision) const {
+    return decision.goes_on && timeline_.has_reached_view() && timeline_.has_ordered_past(decision);
+}
+
 void Engine::follow_decisions(Instant now) {
     for (;;) {
         timeline_.advance();
+        view_change_.review_decision();
         if (timeline_.is_plan_stable() && !view_change_.decision()) {
             view_change_.post(timeline_.planned_end());
         }
         const std::optional<Decision>& decision = view_change_.decision();
-        if (decision && decision->goes_on && timeline_.has_reached_view() &&
-            timeline_.has_ordered_past(*decision)) {
-            view_change_.refuse_decision();  // the voters that it gave up may still run
-            continue;
-        }
         if (!decision || !timeline_.decide(*decision)) {
             return;
         }
@@ -188,6 +192,23 @@ void Engine::hear_testimonies() {
     }
 }
 
+void Engine::run_voters(Timers& timers) {
+    Voter* const voter = acting_voter();
+    if (voter != nullptr) {
+        was_whole_ = common_.log.is_whole();
+        silence_.update(timers.now());
+        const int rounds_failed = voter->rounds_failed();
+        voter->step(timers, mesh_time_);
+        if (voter->rounds_failed() != rounds_failed) {
+            release_pool();
+        }
+    }
+    if (voter_ && voter_.get() != voter) {
+        voter_->stand_by();
+        go_on_.object_if_due(timers, voter_->memory());
+    }
+}
+
 void Engine::run_roles(Instant now) {
     Timers timers{now};
     width_.step(timers);
@@ -196,24 +217,16 @@ void Engine::run_roles(Instant now) {
     split_watch_.step(timers);
     common_.is_salvage_full = salvage_.is_full();
     hear_testimonies();
+    if (voter_ && voter_->memory() != Memory::blank && common_.log.has_given_up_past()) {
+        seat_voter();
+    }
+    go_on_.follow_order(now, voter_.get());
     announcer_.step(timers);
     if (console_) {
         was_failing_ = records_.is_failing();
         console_->step(timers, mesh_time_, released_);
     }
-    if (voter_ ? voter_->memory() != Memory::blank && common_.log.has_given_up_past()
-               : view_change_.go_on().has_value()) {
-        seat_voter();
-    }
-    if (voter_) {
-        was_whole_ = common_.log.is_whole();
-        silence_.update(now);
-        const int rounds_failed = voter_->rounds_failed();
-        voter_->step(timers, mesh_time_);
-        if (voter_->rounds_failed() != rounds_failed) {
-            release_pool();
-        }
-    }
+    run_voters(timers);
     volunteer_.step(timers, console_ && console_->has_signed_off());
     mover_.step(timers);
     deadline_ = timers.next();
@@ -228,7 +241,7 @@ void Engine::run(Instant now) {
             wake();
         }
         // Most news is a watermark at a plain relay, and concerns none of these.
-        if (view_change_.take_news() || voter_ || console_ || now >= deadline_) {
+        if (view_change_.take_news() || voter_ || acting_voter() != nullptr || console_ || now >= deadline_) {
             run_roles(now);
         }
     } while (timeline_.has_news() || view_change_.has_news());

@@ -18,10 +18,11 @@ public:
     Engine(const OrderContext& context, const Recovered& recovered, Instant now);
 
     [[nodiscard]] bool has_work(Instant now) const {
+        const Voter* const voter = acting_voter();
         return timeline_.has_news() || view_change_.has_news() || now >= deadline_ ||
                announcer_.has_finished_write() ||
                (console_ && (console_->has_news(mesh_time_) || records_.is_failing() != was_failing_)) ||
-               (voter_ && (voter_->has_finished_write() || common_.log.is_whole() != was_whole_));
+               (voter != nullptr && (voter->has_finished_write() || common_.log.is_whole() != was_whole_));
     }
     // Something changed that the roles cannot see coming.
     void wake() { view_change_.set_news(); }
@@ -35,6 +36,11 @@ private:
     [[nodiscard]] Memory memory_of(BootId named) const;
     void start_view(Instant now, Stamp void_after);
     void seat_voter();
+    [[nodiscard]] Voter* acting_voter() const {
+        return view_change_.open_ballot() == 0 ? voter_.get() : go_on_.voter();
+    }
+    void run_voters(Timers& timers);
+    [[nodiscard]] bool refuses(const Decision& decision) const;
     void release_pool();
     void follow_decisions(Instant now);
     void recognise_decision(const View& theirs);
@@ -58,6 +64,7 @@ private:
     Seats seats_;
     Volunteer volunteer_;
     Mover mover_;
+    GoOnRole go_on_;
     Announcer announcer_;
     Diagnosis diagnosis_;
     Salvage salvage_;

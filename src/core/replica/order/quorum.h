@@ -15,7 +15,8 @@ public:
     // An order to go on says that these answers are all that there will be.
     void waive() { is_waived_ = true; }
 
-    [[nodiscard]] bool is_reached() const { return is_waived_ || lacking() == 0; }
+    [[nodiscard]] bool is_reached() const { return is_waived_ || needs_no_waiver(); }
+    [[nodiscard]] bool needs_no_waiver() const { return lacking() == 0; }
     // How many of these voters could be lost, whichever they are. Below zero, how many more must answer.
     [[nodiscard]] int spare() const;
     // Some have restarted or are gone, and too few others have answered to vouch for all that was ever

@@ -18,6 +18,8 @@ constexpr const char* commit_point_key = "order/frontier";
 constexpr const char* proposal_key = "order/proposal";
 constexpr const char* boots_key = "order/boots";
 constexpr const char* vote_key = "order/vote";
+constexpr const char* go_on_vote_key = "order/go-on-vote";
+constexpr const char* go_on_proposal_key = "order/go-on-proposal";
 constexpr const char* probation_key = "order/probation";
 constexpr const char* strikes_key = "order/strikes";
 constexpr const char* width_key = "order/width";
@@ -51,6 +53,14 @@ void load(const Records& records, const std::string& key, T& value) {
 
 }  // namespace
 
+void write(BitWriter& out, const GoOnProposal& saved) {
+    write_all(out, saved.electorate, saved.proposal);
+}
+
+void read(BitReader& in, GoOnProposal& saved) {
+    read_all(in, saved.electorate, saved.proposal);
+}
+
 void refuse_record(const std::string& key) {
     throw InputError(fmt::format("the saved record {} is intact, but not in this program's format", key));
 }
@@ -68,6 +78,8 @@ Saved read_records(const Records& records, const NodeConfig& config) {
     load(records, proposal_key, saved.proposal);
     load(records, boots_key, saved.boots);
     load(records, vote_key, saved.vote);
+    load(records, go_on_vote_key, saved.go_on_vote);
+    load(records, go_on_proposal_key, saved.go_on_proposal);
     load(records, strikes_key, saved.strikes);
     std::uint64_t width = 0;
     load(records, width_key, width);
@@ -115,6 +127,19 @@ void RecordKeeper::save_boots(const std::vector<BootId>& boots) {
 
 WriteId RecordKeeper::save_vote(const Vote& vote) {
     return writes_.put(vote_key, encode(vote));
+}
+
+WriteId RecordKeeper::save_go_on_vote(const Vote& vote) {
+    return writes_.put(go_on_vote_key, encode(vote));
+}
+
+WriteId RecordKeeper::save_go_on_proposal(const GoOnProposal& proposal) {
+    return writes_.put(go_on_proposal_key, encode(std::optional{proposal}));
+}
+
+void RecordKeeper::erase_go_on() {
+    writes_.erase(go_on_vote_key);
+    writes_.erase(go_on_proposal_key);
 }
 
 void RecordKeeper::save_probation(bool on_probation) {

@@ -17,6 +17,14 @@ struct SavedWidth {
     bool operator==(const SavedWidth&) const = default;
 };
 
+// A proposal in the own ballot of an order to go on.
+struct GoOnProposal {
+    std::uint64_t electorate = 0;
+    Proposal proposal;
+};
+void write(BitWriter& out, const GoOnProposal& saved);
+void read(BitReader& in, GoOnProposal& saved);
+
 struct Saved {
     CommittedState committed_state;
     std::optional<Decision> decision;  // it ended the committed state's view, at a cut not yet reached
@@ -24,6 +32,8 @@ struct Saved {
     std::vector<Message> messages;
     std::vector<BootId> boots;  // that used this disk, oldest first
     Vote vote;
+    Vote go_on_vote;
+    std::optional<GoOnProposal> go_on_proposal;
     std::uint64_t strikes = 0;
     bool on_probation = false;
     SavedWidth width;
@@ -44,6 +54,9 @@ public:
     void erase_message(const Message& message);
     void save_boots(const std::vector<BootId>& boots);
     WriteId save_vote(const Vote& vote);
+    WriteId save_go_on_vote(const Vote& vote);
+    WriteId save_go_on_proposal(const GoOnProposal& proposal);
+    void erase_go_on();
     void save_probation(bool on_probation);
     void save_strikes(std::uint64_t strikes);
     void save_width(SavedWidth width);

@@ -14,21 +14,23 @@ constexpr int answer_stretches = 4;
 // A voter that answers but stays behind must not cause a stream of calls.
 constexpr Duration call_gap = 30s;
 constexpr Duration call_gap_amid_losses = 5s;
-// Volunteers get this long to take the seat of a retired voter.
-constexpr Duration volunteers_awaited = 15s;
+// Most volunteers offer sooner for the seat of a barred voter. An empty seat is filled later all the same.
+constexpr Duration volunteers_awaited = 10s;
 constexpr Duration staying_recalled_after = 60s;
 
 }  // namespace
 
-// With their answers, the next view can do without the seats of the barred.
+// With their answers, the next view can do without the seats of the barred. The wait runs on through other
+// changes, since a replacement may end view after view until then.
 void RollCall::call_those_that_stay(Timers& timers, Duration turn) {
     ViewChangeState& view_change = common_.view_change;
     const VoterSet barred = barred_voter_indexes(view_change);
-    const VoterSet rest = common_.view().all_voters() & ~barred;
+    const VoterSet all = common_.view().all_voters();
+    const VoterSet rest = (barred == all ? all : all & ~barred) | silent_voter_indexes(view_change);
     const Duration wait =
         view_change.call().voter_indexes == rest ? staying_recalled_after : volunteers_awaited;
-    if (seat_barred_.lasted(timers, barred != 0 && rest != 0 && !is_change_due(view_change),
-                            wait + turn + answer_stretches * common_.stretch())) {
+    if (seat_barred_.lasted(timers, barred != 0, wait + turn + answer_stretches * common_.stretch()) &&
+        !is_change_due(view_change)) {
         seat_barred_.reset();
         view_change.post(Call{view_change.call().number + 1, rest});
     }
@@ -52,7 +54,7 @@ void RollCall::step(Timers& timers, Duration turn, VoterSet unheard) {
     const Watermarks& watermarks = common_.timeline.watermarks();
     const VoterSet uncalled = (common_.voter_watch.lost(timers, watermarks) | unheard) & unfrozen & ~silent;
     Duration gap{};
-    if ((uncalled & ~view_change.call().voter_indexes) == 0) {
+    if ((uncalled & (unheard | ~view_change.call().voter_indexes)) == 0) {
         gap = silent == 0 ? call_gap : call_gap_amid_losses;
     }
     if (voters_lost_.lasted(timers, uncalled != 0, turn + gap)) {

@@ -94,12 +94,6 @@ Ballot Rounds::choose_ballot(Timers& timers, Ballot promised) {
     if (heard && heard->ballot > highest && evidence_.is_awaited()) {
         return ballot_after(heard->ballot.round);
     }
-    // A console that has saved a stand-in's lapsed proposal saves no lower one, and would seem to have done
-    // so.
-    if (const Ballot saved = common_.view_change.saved_by_console();
-        common_.view_change.go_on_serial() > 0 && saved > highest && (!heard || heard->ballot < saved)) {
-        return ballot_after(saved.round);
-    }
     if (highest.round == 0) {
         return first_ballot(timers);
     }
@@ -149,7 +143,10 @@ std::optional<Decision> Rounds::choose_decision(Ballot ballot, bool rests_on_dis
     }
     // The voters may have forgotten that they chose it. Adopting any proposal is safe, but only one that can
     // be filled will ever be accepted.
-    if (const std::optional<Proposal>& heard = common_.view_change.proposal();
+    const ViewChangeState& view_change = common_.view_change;
+    const bool is_past_view = view_change.proposal() || (adopted != nullptr && adopted->decision.goes_on);
+    if (const std::optional<Proposal>& heard =
+            is_past_view ? view_change.proposal() : view_change.proposal_of_view();
         rests_on_disks && heard && (adopted == nullptr || heard->ballot > adopted->ballot)) {
         if (timeline.can_fill(heard->decision)) {
             adopted = &*heard;

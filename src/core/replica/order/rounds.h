@@ -10,14 +10,16 @@ namespace emberline::ordering {
 // propose when it leads.
 class Rounds {
 public:
+    // It leads only rounds after `promised`, since this boot may have proposed in that one.
     Rounds(const Common& common, const LagWatch& lag, const Absences& absences, VoterIndex voter_index,
-           Memory memory)
+           Memory memory, Ballot promised)
         : common_(common),
           lag_(lag),
           absences_(absences),
           voter_index_(voter_index),
           memory_(memory),
-          evidence_(common) {}
+          evidence_(common),
+          proposed_(promised) {}
 
     // At least `promised`.
     [[nodiscard]] Ballot choose_ballot(Timers& timers, Ballot promised);

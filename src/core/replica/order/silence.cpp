@@ -4,7 +4,8 @@ namespace emberline::ordering {
 
 namespace {
 // With no source a live voter's `held` follows the time, and rides on hellos: slowly, but at no cost.
-constexpr Duration unheard_max = std::chrono::seconds{100};
+// With much less patience, live voters would be called so often that the idle bound broke.
+constexpr Duration unheard_max = std::chrono::seconds{70};
 }  // namespace
 
 void Silence::start_view() {

@@ -1,5 +1,6 @@
-// A notice's `detail` is the number of its view; a decision's is that of the view that it makes. The rest
-// is written relative to that view, since every notice crosses the whole mesh.
+// A notice's `detail` is the number of its view; a decision's is that of the view that it makes, and a vote
+// in an order's own ballot names that order. The rest is written relative to that view, since every notice
+// crosses the whole mesh.
 #include "core/replica/order/view_change_state.h"
 
 #include <ranges>
@@ -11,6 +12,7 @@ namespace emberline::ordering {
 namespace {
 
 constexpr unsigned hops_order = 3;
+constexpr std::uint64_t order_mark = bit(63);
 constexpr std::uint64_t witness_distance_max = 63;
 // Time for a roll call to end, and for a plan or a round after it.
 constexpr Stamp offer_life = std::chrono::seconds{30} / stamp_tick;
@@ -50,26 +52,23 @@ Promise read_promise(BitReader& in, const View& view, VoterIndex voter_index, Ba
     return promise;
 }
 
-// The stand-in that has proposed to seat itself, or no_node. A voter that repeats it does so in its own
-// ballot.
-NodeId stand_in_behind(const View& view, const Proposal& proposal) {
-    const std::vector<Seating>& seated = proposal.decision.change.seated;
-    if (!proposal.decision.goes_on || seated.empty()) {
-        return no_node;
-    }
-    const Member first = seated.front().member;
-    return first.boot == proposal.ballot.leader && !view.voter_index_of(first.node) ? first.node : no_node;
+bool is_vote(Topic topic) {
+    return topic == Topic::proposal || topic == Topic::promise || topic == Topic::acceptance;
 }
 
 }  // namespace
 
-ViewChangeState::ViewChangeState(GossipStore& gossip_store, View view, GoOnReader read_go_on)
-    : gossip_store_(gossip_store), read_go_on_(std::move(read_go_on)), view_(std::move(view)) {}
+ViewChangeState::ViewChangeState(GossipStore& gossip_store, View view, GoOnReader read_go_on, Refusal refuses)
+    : gossip_store_(gossip_store),
+      read_go_on_(std::move(read_go_on)),
+      refuses_(std::move(refuses)),
+      view_(std::move(view)) {}
 
 void ViewChangeState::start_view(const View& view) {
     const bool starts_over = view.number < view_.number;
     view_ = view;
     facts_ = {};
+    drop_order_box();
     news_ = true;
     std::vector<NoticeKey> outdated;
     for (const auto& [key, notice] : gossip_store_.notices()) {
@@ -78,6 +77,16 @@ void ViewChangeState::start_view(const View& view) {
         }
     }
     for (const NoticeKey& key : outdated) {
+        gossip_store_.retire(key);
+    }
+}
+
+void ViewChangeState::drop_order_box() {
+    facts_.order_box = {};
+    std::vector<NoticeKey> votes;
+    std::ranges::copy_if(gossip_store_.notices() | std::views::keys, std::back_inserter(votes),
+                         [](const NoticeKey& key) { return is_vote(key.topic) && key.detail >= order_mark; });
+    for (const NoticeKey& key : votes) {
         gossip_store_.retire(key);
     }
 }
@@ -108,7 +117,7 @@ bool ViewChangeState::is_fresh(const Offer& offer) const {
 
 std::uint64_t ViewChangeState::latest_round_number() const {
     std::uint64_t round = 0;
-    for (const auto& [voter_index, promise] : facts_.promises) {
+    for (const auto& [voter_index, promise] : promises()) {
         round = std::max(round, promise.ballot.round);
     }
     return round;
@@ -116,16 +125,17 @@ std::uint64_t ViewChangeState::latest_round_number() const {
 
 Quorum ViewChangeState::latest_round() const {
     const std::uint64_t round = latest_round_number();
-    return quorum_of(facts_.promises, [&](VoterIndex /*voter*/, const Promise& promise) {
+    return quorum_of(promises(), [&](VoterIndex /*voter*/, const Promise& promise) {
         return promise.ballot.round == round;
     });
 }
 
 std::optional<VoterIndex> ViewChangeState::voter_index_of(NodeId node) const {
-    if (stand_in() == no_node) {
-        return view_.voter_index_of(node);
+    if (stand_in() != no_node) {
+        return node == stand_in() ? std::optional<VoterIndex>{0} : std::nullopt;
     }
-    return node == stand_in() ? std::optional<VoterIndex>{0} : std::nullopt;
+    const std::optional<VoterIndex> seat = view_.voter_index_of(node);
+    return seat && open_ballot() != 0 && (facts_.go_on.value().gone & bit(*seat)) != 0 ? std::nullopt : seat;
 }
 
 bool ViewChangeState::are_all_survivors(VoterSet voter_indexes) const {
@@ -137,21 +147,31 @@ void ViewChangeState::say(Topic topic, NodeId author, std::uint64_t version, Byt
     hear({{topic, author, view_.number}, version, std::move(body)});
 }
 
+std::uint64_t ViewChangeState::detail_of_votes() const {
+    return open_ballot() == 0 ? view_.number
+                              : order_mark | ((std::uint64_t{view_.name} << 31U) ^ open_ballot());
+}
+
+void ViewChangeState::say_vote(Topic topic, NodeId author, std::uint64_t round, Bytes body) {
+    hear({{topic, author, detail_of_votes()}, round, std::move(body)});
+}
+
 void ViewChangeState::post(const Decision& decision) {
     hear({{Topic::view, no_node, number_after(view_, decision)}, 0, encode(decision)});
 }
 
-void ViewChangeState::refuse_decision() {
-    const ViewNumber next = number_after(view_, std::exchange(facts_.decision, std::nullopt).value());
-    facts_.views_refused.insert(next);
-    gossip_store_.retire({Topic::view, no_node, next});
+void ViewChangeState::review_decision() {
+    if (facts_.decision && refuses_ && refuses_(*facts_.decision)) {
+        gossip_store_.retire({Topic::view, no_node, number_after(view_, *facts_.decision)});
+        facts_.decision.reset();
+    }
 }
 
 void ViewChangeState::post(const Proposal& proposal) {
     BitWriter out;
     write_ballot(out, view_, proposal.ballot);
     write(out, proposal.decision);
-    say(Topic::proposal, no_node, proposal.ballot.round, std::move(out).take());
+    say_vote(Topic::proposal, no_node, proposal.ballot.round, std::move(out).take());
 }
 
 void ViewChangeState::post(NodeId voter, const Promise& promise) {
@@ -165,14 +185,14 @@ void ViewChangeState::post(NodeId voter, const Promise& promise) {
                      promise.held.messages - view_.start.messages};
     write_all(out, held, promise.accepted);
     write_source_set(out, promise.laggards);
-    say(Topic::promise, voter, promise.ballot.round, std::move(out).take());
+    say_vote(Topic::promise, voter, promise.ballot.round, std::move(out).take());
 }
 
 void ViewChangeState::post(NodeId voter, const Acceptance& acceptance) {
     BitWriter out;
     write_ballot(out, view_, acceptance.ballot);
     write_memory(out, acceptance.memory);
-    say(Topic::acceptance, voter, acceptance.ballot.round, std::move(out).take());
+    say_vote(Topic::acceptance, voter, acceptance.ballot.round, std::move(out).take());
 }
 
 void ViewChangeState::post(NodeId console, const Request& request) {
@@ -208,8 +228,8 @@ std::optional<VoterIndex> ViewChangeState::addressee(const Notice& notice) const
         return answer.second.memory == Memory::named && answer.second.ballot.round == notice.version;
     };
     if ((notice.key.topic != Topic::acceptance && (notice.key.topic != Topic::promise || !is_reported)) ||
-        facts_.go_on || !std::ranges::all_of(facts_.promises, is_plain) ||
-        !std::ranges::all_of(facts_.acceptances, is_plain)) {
+        facts_.go_on || !std::ranges::all_of(promises(), is_plain) ||
+        !std::ranges::all_of(acceptances(), is_plain)) {
         return std::nullopt;
     }
     return leader_voter_index(view_, notice.version);
@@ -261,6 +281,8 @@ void ViewChangeState::hear(const Notice& notice) {
         hear_decision(notice);
     } else if (key.topic == Topic::testimony && key.author == no_node) {
         hear_progress(notice);
+    } else if (is_vote(key.topic)) {
+        hear_vote(notice);
     } else if (key.detail != view_.number || !is_of_a_view(key.topic)) {
         return;
     } else if (key.topic == Topic::request) {
@@ -273,8 +295,6 @@ void ViewChangeState::hear(const Notice& notice) {
         hear_testimony(notice);
     } else if (key.topic == Topic::absence) {
         hear_absence(notice);
-    } else if (key.topic != Topic::volunteer) {
-        hear_vote(notice);
     } else if (key.author == no_node) {
         hear_call(notice);
     } else {
@@ -301,61 +321,62 @@ void ViewChangeState::hear_decision(const Notice& notice) {
         keep(notice, body);
     } else if (body.ok() && !next_view(view_, decision)) {
         conflict_ = true;
-    } else if (!facts_.decision && !facts_.views_refused.contains(notice.key.detail) && keep(notice, body)) {
+    } else if (!facts_.decision && body.ok() && !(refuses_ && refuses_(decision)) && keep(notice, body)) {
         facts_.decision = std::move(decision);
     }
 }
 
 void ViewChangeState::hear_vote(const Notice& notice) {
+    const NoticeKey& key = notice.key;
+    const bool is_of_view = key.detail == view_.number;
+    if (!is_of_view && key.detail != detail_of_votes()) {
+        return;
+    }
+    BallotBox& box = is_of_view ? facts_.view_box : facts_.order_box;
     BitReader body{notice.body};
     const Ballot ballot = read_ballot(body, view_, notice.version);
-    const std::optional<VoterIndex> voter_index = voter_index_of(notice.key.author);
-    if (notice.key.topic == Topic::proposal && notice.key.author == no_node) {
+    const std::optional<VoterIndex> voter_index =
+        is_of_view ? view_.voter_index_of(key.author) : voter_index_of(key.author);
+    if (key.topic == Topic::proposal && key.author == no_node) {
         Proposal proposal{.ballot = ballot};
         read(body, proposal.decision);
-        if (next_view(view_, proposal.decision) && !has_lapsed(proposal) && keep(notice, body)) {
-            facts_.proposal = std::move(proposal);
+        if (next_view(view_, proposal.decision) && keep(notice, body)) {
+            box.proposal = std::move(proposal);
         }
-    } else if (notice.key.topic == Topic::promise && voter_index) {
+    } else if (key.topic == Topic::promise && voter_index) {
         Promise promise = read_promise(body, view_, *voter_index, ballot);
         if (keep(notice, body)) {
-            facts_.promises[*voter_index] = std::move(promise);
-            ++facts_.times_heard.at(*voter_index);
+            box.promises[*voter_index] = std::move(promise);
+            ++box.times_heard.at(*voter_index);
         }
-    } else if (notice.key.topic == Topic::acceptance && notice.key.author == no_node) {
+    } else if (key.topic == Topic::acceptance && key.author == no_node) {
         if (keep(notice, body)) {
-            facts_.saved_by_console = ballot;
+            box.saved_by_console = ballot;
         }
-    } else if (notice.key.topic == Topic::acceptance && voter_index) {
+    } else if (key.topic == Topic::acceptance && voter_index) {
         const Acceptance acceptance{ballot, read_memory(body)};
         if (keep(notice, body)) {
-            facts_.acceptances[*voter_index] = acceptance;
-            ++facts_.times_heard.at(*voter_index);
+            box.acceptances[*voter_index] = acceptance;
+            ++box.times_heard.at(*voter_index);
         }
     }
-    learn_decision();
-}
-
-// What a stand-in has proposed stands and falls with its order.
-bool ViewChangeState::has_lapsed(const Proposal& proposal) const {
-    const NodeId proposer = stand_in_behind(view_, proposal);
-    return proposer != no_node && facts_.newest_go_on && proposer != stand_in();
+    count_acceptances(box);
+    follow_go_on();
 }
 
 bool ViewChangeState::may_announce(NodeId node) const {
-    const NodeId proposer = stand_in_behind(view_, facts_.chosen.value());
-    return proposer == no_node || proposer != stand_in() || proposer == node;
+    return open_ballot() == 0 || voter_index_of(node);
 }
 
-void ViewChangeState::learn_decision() {
-    if (!facts_.proposal || facts_.chosen) {
+void ViewChangeState::count_acceptances(BallotBox& box) {
+    if (!box.proposal || box.chosen) {
         return;
     }
-    const auto is_proposed = [&](VoterIndex /*voter*/, const Acceptance& acceptance) {
-        return acceptance.ballot == facts_.proposal->ballot;
-    };
-    if (quorum_of(facts_.acceptances, is_proposed).is_reached()) {
-        facts_.chosen = facts_.proposal;
+    const Quorum quorum = quorum_of(box.acceptances, [&](VoterIndex /*voter*/, const Acceptance& acceptance) {
+        return acceptance.ballot == box.proposal->ballot;
+    });
+    if (&box == &open_box() ? quorum.is_reached() : quorum.needs_no_waiver()) {
+        box.chosen = box.proposal;
     }
 }
 
@@ -375,40 +396,26 @@ void ViewChangeState::hear_go_on(const Notice& notice) {
     } else if (go_on.gone == bit(view_.voters.size()) - 1) {
         go_on.stand_in = order->stand_in;
     }
+    go_on.has_own_ballot = std::cmp_greater_equal(std::popcount(go_on.gone), view_.majority());
     facts_.newest_go_on = go_on;
     news_ = true;
     follow_go_on();
+    count_acceptances(facts_.view_box);
 }
 
+// The voters void an order by their objections, or by a choice of their own.
 void ViewChangeState::follow_go_on() {
-    const NodeId before = stand_in();
+    if (!facts_.newest_go_on) {
+        return;
+    }
+    const std::uint64_t before = open_ballot();
     const auto objectors = std::ranges::count(facts_.objections | std::views::values, go_on_serial());
-    facts_.go_on = std::cmp_less(objectors, view_.majority()) ? facts_.newest_go_on : std::nullopt;
-    if (facts_.proposal && has_lapsed(*facts_.proposal)) {
-        facts_.proposal.reset();
-        gossip_store_.retire({Topic::proposal, no_node, view_.number});
+    const bool is_void = facts_.newest_go_on->has_own_ballot &&
+                         (std::cmp_greater_equal(objectors, view_.majority()) || facts_.view_box.chosen);
+    facts_.go_on = is_void ? std::nullopt : facts_.newest_go_on;
+    if (open_ballot() != before) {
+        drop_order_box();
     }
-    if (facts_.chosen && has_lapsed(*facts_.chosen)) {
-        facts_.chosen.reset();
-    }
-    if (stand_in() != before) {
-        // Other nodes' answers count now.
-        facts_.promises.clear();
-        facts_.acceptances.clear();
-        std::vector<Notice> answers;
-        for (const auto& [key, notice] : gossip_store_.notices()) {
-            if ((key.topic == Topic::promise || key.topic == Topic::acceptance) && key.author != no_node) {
-                answers.push_back(notice);
-            }
-        }
-        for (const Notice& answer : answers) {
-            if (voter_index_of(answer.key.author)) {
-                gossip_store_.retire(answer.key);
-                hear_vote(answer);
-            }
-        }
-    }
-    learn_decision();
 }
 
 void ViewChangeState::hear_life_sign(const Notice& notice) {
@@ -421,7 +428,7 @@ void ViewChangeState::hear_life_sign(const Notice& notice) {
         return;
     }
     if (voter_index) {
-        ++facts_.times_heard.at(*voter_index);
+        ++(open_ballot() == 0 ? facts_.view_box : facts_.order_box).times_heard.at(*voter_index);
     }
     if (seat && objection) {
         facts_.objections[*seat] = *objection;

@@ -61,13 +61,24 @@ struct GoOn {
     std::uint64_t serial = 0;
     VoterSet gone = 0;
     NodeId stand_in = no_node;  // if all are gone: it answers as voter 0, and nobody else's answers count
+    // The gone are a majority, and may be running. So the rest vote among themselves, in a ballot that stands
+    // and falls with the order. Any other order is safe just because it shares the view's ballot.
+    bool has_own_ballot = false;
+
+    // Equal for two orders that leave the same nodes to vote.
+    [[nodiscard]] std::uint64_t electorate() const {
+        return static_cast<std::uint64_t>(stand_in) << 32U | gone;
+    }
 };
 
 // Ordering's notices about the newest view, decoded. What is outdated depends only on the view and on the
 // notices themselves, so gossip stores converge and fall silent.
 class ViewChangeState {
 public:
-    ViewChangeState(GossipStore& gossip_store, View view, GoOnReader read_go_on = {});
+    using Refusal = std::function<bool(const Decision&)>;
+
+    // It takes no decision that `refuses` holds for.
+    ViewChangeState(GossipStore& gossip_store, View view, GoOnReader read_go_on = {}, Refusal refuses = {});
 
     void start_view(const View& view);
     void hear(const Notice& notice);
@@ -87,8 +98,9 @@ public:
     [[nodiscard]] bool is_fresh(const Offer& offer) const;
 
     void post(const Decision& decision);
-    // Forgets the decision, and takes it no more. The view stays open to another.
-    void refuse_decision();
+    // Forgets a decision that is refused by now. The view stays open to another.
+    void review_decision();
+    // Proposals, promises and acceptances go to the open ballot, and are read from it.
     void post(const Proposal& proposal);
     void post(NodeId voter, const Promise& promise);
     // All consoles sign as no_node, so that their notices merge into one.
@@ -103,21 +115,24 @@ public:
         return progress_heard_ > Progress{view_.number, messages};
     }
     void post_life_sign(NodeId voter);
-    // "I am not gone, and the stand-in of the standing order is silent." A majority of these voids that
-    // order.
+    // "I am not gone, and the standing order leads nowhere that I can follow." A majority of these voids it.
     void post_objection(NodeId voter);
     void post(NodeId node, const Offer& offer);
 
     [[nodiscard]] const View& view() const { return view_; }
     [[nodiscard]] const std::optional<Decision>& decision() const { return facts_.decision; }
     // What a quorum has accepted. It becomes the decision once some node announces it.
-    [[nodiscard]] const std::optional<Proposal>& chosen() const { return facts_.chosen; }
-    // Only a stand-in announces its own choice, or the mesh could move to a view whose one voter is dead.
+    [[nodiscard]] const std::optional<Proposal>& chosen() const { return open_box().chosen; }
+    // Only those that vote in an order's own ballot announce its choice, or the mesh could move to a view
+    // whose voters are dead.
     [[nodiscard]] bool may_announce(NodeId node) const;
-    [[nodiscard]] Ballot saved_by_console() const { return facts_.saved_by_console; }
-    [[nodiscard]] const std::optional<Proposal>& proposal() const { return facts_.proposal; }
-    [[nodiscard]] const std::map<VoterIndex, Promise>& promises() const { return facts_.promises; }
-    [[nodiscard]] const std::map<VoterIndex, Acceptance>& acceptances() const { return facts_.acceptances; }
+    [[nodiscard]] Ballot saved_by_console() const { return open_box().saved_by_console; }
+    [[nodiscard]] const std::optional<Proposal>& proposal() const { return open_box().proposal; }
+    [[nodiscard]] const std::optional<Proposal>& proposal_of_view() const { return facts_.view_box.proposal; }
+    [[nodiscard]] const std::map<VoterIndex, Promise>& promises() const { return open_box().promises; }
+    [[nodiscard]] const std::map<VoterIndex, Acceptance>& acceptances() const {
+        return open_box().acceptances;
+    }
     [[nodiscard]] const std::map<NodeId, Request>& requests() const { return facts_.requests; }
     [[nodiscard]] const std::map<SourceIndex, Testimony>& testimonies() const { return facts_.testimonies; }
     [[nodiscard]] const std::map<SourceIndex, Absence>& absences() const { return facts_.absences; }
@@ -125,7 +140,7 @@ public:
     [[nodiscard]] std::optional<VoterIndex> addressee(const Notice& notice) const;
     // It grows with each promise, acceptance and sign of life from that voter.
     [[nodiscard]] std::uint64_t times_heard(VoterIndex voter_index) const {
-        return facts_.times_heard.at(voter_index);
+        return open_box().times_heard.at(voter_index);
     }
     [[nodiscard]] const Call& call() const { return facts_.call; }
     [[nodiscard]] const std::map<NodeId, Offer>& offers() const { return facts_.offers; }
@@ -134,8 +149,12 @@ public:
     [[nodiscard]] const std::optional<GoOn>& go_on() const { return facts_.go_on; }
     // Of the newest order, even a void one.
     [[nodiscard]] std::uint64_t go_on_serial() const { return facts_.newest_go_on.value_or(GoOn{}).serial; }
+    // The serial of the order whose own ballot is open, or 0 while the view's is.
+    [[nodiscard]] std::uint64_t open_ballot() const {
+        return facts_.go_on && facts_.go_on->has_own_ballot ? facts_.go_on->serial : 0;
+    }
     [[nodiscard]] NodeId stand_in() const { return facts_.go_on.value_or(GoOn{}).stand_in; }
-    // Under which voter index that node answers in this view's ballots.
+    // Under which voter index that node answers in the open ballot.
     [[nodiscard]] std::optional<VoterIndex> voter_index_of(NodeId node) const;
     // There is an order to go on, and these are all the voters that it leaves.
     [[nodiscard]] bool are_all_survivors(VoterSet voter_indexes) const;
@@ -160,7 +179,7 @@ public:
     [[nodiscard]] Quorum latest_round() const;
     // So many voters have frozen that nothing more can become stable in this view.
     [[nodiscard]] bool is_view_frozen() const {
-        return facts_.go_on || view_.voters.size() - facts_.promises.size() < view_.majority();
+        return facts_.go_on || view_.voters.size() - promises().size() < view_.majority();
     }
     // A decision was heard that ends another view of this number.
     [[nodiscard]] bool has_conflict() const { return conflict_; }
@@ -168,25 +187,34 @@ public:
 private:
     using Progress = std::pair<std::uint64_t, std::uint64_t>;  // a view, and the messages ordered
 
-    struct Facts {
-        std::optional<Decision> decision;
-        std::set<std::uint64_t> views_refused;
+    struct BallotBox {
         std::optional<Proposal> chosen;
         Ballot saved_by_console;
         std::optional<Proposal> proposal;
         std::map<VoterIndex, Promise> promises;
         std::map<VoterIndex, Acceptance> acceptances;
+        std::array<std::uint64_t, founders_max> times_heard{};
+    };
+    struct Facts {
+        std::optional<Decision> decision;
+        BallotBox view_box;
+        BallotBox order_box;
         std::map<NodeId, Request> requests;
         std::map<SourceIndex, Testimony> testimonies;
         std::map<SourceIndex, Absence> absences;
         std::optional<GoOn> newest_go_on;
         std::optional<GoOn> go_on;                       // the same, unless it is void
         std::map<VoterIndex, std::uint64_t> objections;  // to which serial
-        std::array<std::uint64_t, founders_max> times_heard{};
         Call call;
         std::map<NodeId, Offer> offers;
     };
 
+    [[nodiscard]] const BallotBox& open_box() const {
+        return open_ballot() == 0 ? facts_.view_box : facts_.order_box;
+    }
+    [[nodiscard]] std::uint64_t detail_of_votes() const;
+    void drop_order_box();
+    void say_vote(Topic topic, NodeId author, std::uint64_t round, Bytes body);
     void say(Topic topic, NodeId author, std::uint64_t version, Bytes body);
     // Posts a notice that was read to its end, and says whether it is news.
     bool keep(const Notice& notice, const BitReader& body);
@@ -202,11 +230,11 @@ private:
     void hear_absence(const Notice& notice);
     void hear_call(const Notice& notice);
     void hear_offer(const Notice& notice);
-    [[nodiscard]] bool has_lapsed(const Proposal& proposal) const;
-    void learn_decision();
+    void count_acceptances(BallotBox& box);
 
     GossipStore& gossip_store_;
     GoOnReader read_go_on_;
+    Refusal refuses_;
     View view_;
     Facts facts_;
     Barred barred_;

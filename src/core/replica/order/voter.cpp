@@ -33,7 +33,7 @@ Voter::Voter(const Common& common, LagWatch& lag, const Silence& silence, VoterI
       memory_(memory),
       vote_(std::move(vote)),
       absences_(common),
-      rounds_(common, lag, absences_, voter_index, memory),
+      rounds_(common, lag, absences_, voter_index, memory, vote_.promised),
       roll_call_(common),
       frozen_(memory != Memory::named) {}
 
@@ -43,7 +43,7 @@ void Voter::step(Timers& timers, Stamp mesh_time) {
         say(answer);
         last_said_ = answer == Answer::held ? last_said_ : timers.now();
     }
-    if (!common_.timeline.has_reached_view() || is_replaced(timers)) {
+    if (!common_.timeline.has_reached_view()) {
         return;
     }
     absences_.update(timers, mesh_time);
@@ -75,6 +75,12 @@ void Voter::step(Timers& timers, Stamp mesh_time) {
                                  listen_time_per_voter_index * (voter_index_ + 1))) {
         promise(timers);
     }
+}
+
+// What it has yet to say, it saves and says again later.
+void Voter::stand_by() {
+    frozen_ = true;
+    unsaid_.reset();
 }
 
 // A node that has given up the log's past can never vouch for it. But a small mesh has nobody to replace it,
@@ -132,26 +138,6 @@ bool Voter::should_freeze(Timers& timers, SourceSet overdue) {
            (change_due_.lasted(timers, is_change_due(view_change), wait) && roll_call_.is_over()) ||
            source_index_contested_.lasted(timers, contested_source_indexes(view_change) != 0,
                                           contest_crossings * lag_.crossing());
-}
-
-// Under an order with a stand-in, no voter's answer counts. If the stand-in cannot finish, nobody else could
-// withdraw that order. One that returns waits for testimony first, and so hears that it is void.
-bool Voter::is_replaced(Timers& timers) {
-    ViewChangeState& view_change = common_.view_change;
-    const bool is_replaced = view_change.voter_index_of(common_.self.node) != voter_index_;
-    const std::pair heard{view_change.go_on_serial(), view_change.times_heard(0)};
-    if (std::exchange(stand_in_heard_, heard) != heard) {
-        stand_in_silent_.reset();
-    }
-    const bool is_seated = common_.view().voter_index_of(common_.self.node).has_value();
-    if (stand_in_silent_.lasted(timers, is_replaced && is_seated, life_sign_awaited)) {
-        view_change.post_objection(common_.self.node);
-    }
-    if (is_replaced) {
-        frozen_ = true;
-        promise_said_ = acceptance_said_ = {};  // what it said just now was not heard
-    }
-    return is_replaced;
 }
 
 void Voter::show_life(Timers& timers) {
@@ -221,7 +207,8 @@ void Voter::save(Answer answer, Tally held) {
         vote_.held = held;
     }
     common_.timeline.save_pool_through(vote_.held.through);
-    unsaid_ = Unsaid{answer, common_.records.save_vote(vote_)};
+    unsaid_ = Unsaid{answer, common_.view_change.open_ballot() == 0 ? common_.records.save_vote(vote_)
+                                                                    : common_.records.save_go_on_vote(vote_)};
 }
 
 void Voter::say(Answer answer) {

@@ -15,7 +15,9 @@ public:
     Voter(const Common& common, LagWatch& lag, const Silence& silence, VoterIndex voter_index, Memory memory,
           Vote vote);
 
+    // Call this while its ballot is the open one, and stand_by() otherwise.
     void step(Timers& timers, Stamp mesh_time);
+    void stand_by();
     [[nodiscard]] bool has_finished_write() const {
         return unsaid_ && common_.records.is_durable(unsaid_->write);
     }
@@ -37,7 +39,6 @@ private:
     [[nodiscard]] bool shares_accusation(Timers& timers) const;
     [[nodiscard]] bool should_freeze(Timers& timers, SourceSet overdue);
     void keep_watch(Timers& timers, Stamp mesh_time);
-    [[nodiscard]] bool is_replaced(Timers& timers);
     void show_life(Timers& timers);
     void answer_call();
     void confirm();
@@ -61,8 +62,6 @@ private:
     Ballot acceptance_said_;
     std::optional<Instant> last_said_;  // of a ballot, or that it lives
     ConditionTimer restarted_;
-    ConditionTimer stand_in_silent_;
-    std::pair<std::uint64_t, std::uint64_t> stand_in_heard_;  // under which serial, and how often
     Instant next_beat_ = Instant::min();
     ConditionTimer change_due_;
     ConditionTimer source_index_contested_;

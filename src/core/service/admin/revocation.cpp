@@ -11,8 +11,6 @@ namespace {
 
 // By then nearly every node has delivered the last page, and can follow the first that switches.
 constexpr Duration switch_delay = 5s;
-// Most volunteers offer sooner. An empty seat is filled later all the same.
-constexpr Duration volunteers_awaited = 10s;
 constexpr Duration look_gap = 1s;
 // A record is in the log by then, unless the console before has failed.
 constexpr Duration courier_turn = 5s;
@@ -87,9 +85,7 @@ void Revocation::step(Instant now, Order& order) {
     if (carries) {
         courier_->step(now, standing() == Standing::awaited, order.roles().outbid || is_barred_by_others_);
     }
-    deadline_ = (changes_key && (!is_revoked_ || !barred_.removes_seats)) || carries
-                    ? std::optional{now + look_gap}
-                    : std::nullopt;
+    deadline_ = (changes_key && !is_revoked_) || carries ? std::optional{now + look_gap} : std::nullopt;
 }
 
 void Revocation::follow_news(Instant now, Order& order) {
@@ -161,10 +157,6 @@ bool Revocation::have_all_left(const Order& order) const {
 // have the log.
 void Revocation::step_key_change(Instant now, Order& order) {
     const Duration waited = now - next_key_since_.value();
-    if (!barred_.removes_seats && waited >= volunteers_awaited + 4 * order.stretch()) {
-        barred_.removes_seats = true;
-        order.set_barred(barred_);
-    }
     if (waited < switch_delay + 2 * order.stretch() || !have_all_left(order)) {
         return;
     }

@@ -76,6 +76,7 @@ private:
     std::deque<Unit> units_;
     Instant now_;
     std::size_t latency_ticks_ = 0;
+    std::uint64_t go_on_serial_ = 0;
     std::deque<std::vector<std::pair<std::size_t, Packet>>> air_;
 };
 

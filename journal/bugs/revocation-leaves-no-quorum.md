@@ -1,0 +1,9 @@
+# `revoke` could stop a small mesh
+
+**Found by** the tester of the seats, by reading. Of three voters one was dead or had signed off, and another was revoked. Nothing more was accepted.
+
+**Cause.** Ten seconds into a change of key, the seats of the revoked went whoever was left.
+
+**Fix.** That flag is gone. Every barred seat goes by one rule: most of the other voters have answered a call. Until then the key stays, as it did in the mesh that had stopped.
+
+**Tests.** `SeatStory.RevokedVotersLeaveUnlessTheRestWouldBeNoQuorum` and `SeatStory.AChangeOfKeyWaitsIf…`.
