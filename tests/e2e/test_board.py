@@ -149,7 +149,8 @@ def test_the_page_and_the_api_both_await_a_member_whose_kind_is_blank_or_unknown
 
     for text, idle in {"gate: open": [5, 6, 7], "Sound!": [2, 5, 6], "stop": [5, 6], "close and sound": [5, 6],
                        '{"topic": "Gate", "action": "close"}': [5, 6, 7], "close, stop traffic": [5, 6, 7],
-                       "close, and stop the sirens": [5, 6],
+                       "close, and stop the sirens": [5, 6], '{"topic": null, "action": "close"}': [5, 6, 7],
+                       '{"action": "sound", "note": "fire is close"}': [2, 5, 6],
                        "relay close": [], '{"topic": "valve", "action": "close"}': []}.items():
         receipts = console.send(text, targets="zone:west")["receipts"]
         assert [receipt["target"] for receipt in receipts if receipt.get("stands_by")] == idle

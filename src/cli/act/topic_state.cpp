@@ -15,6 +15,7 @@ void to_json(Json& json, const Pending& command) {
             {"action", request.fault.empty() ? request.action : ""},  // a faulty one need not be text
             {"start_s", request.start_s ? Json(*request.start_s) : Json{}},
             {"fault", request.fault},
+            {"awaits_proof", command.seen.awaits_proof},
             {"applies", command.seen.applies},
             {"is_timely", command.is_timely},
             {"has_expired", command.seen.expiry == Expiry::expired},
@@ -33,7 +34,9 @@ void from_json(const Json& json, Pending& command) {
                .is_timely = json.at("is_timely"),
                .may_be_outdated = json.at("may_be_outdated"),
                .may_have_happened = json.at("may_have_happened"),
-               .seen = {.applies = json.at("applies"),
+               .seen = {.is_proven = json.at("awaits_proof") == false,
+                        .awaits_proof = json.at("awaits_proof"),
+                        .applies = json.at("applies"),
                         .expiry = json.at("has_expired") ? Expiry::expired : Expiry::unknown}};
     if (!json.at("start_s").is_null()) {
         command.request.start_s = json.at("start_s").get<double>();

@@ -39,6 +39,12 @@ std::vector<std::string> words_in(const Bytes& payload, const char* separators) 
     return words;
 }
 
+// In JSON an action is a whole value, and no word of a note.
+std::vector<std::string> possible_actions_in(const Bytes& payload) {
+    const bool is_object = nlohmann::json::parse(payload, nullptr, false).is_object();
+    return words_in(payload, is_object ? "\"" : " \t\r\n:.,;!\"=&+/()");
+}
+
 Family counterpart_of(Family meant) {
     return meant == Family::barrier ? Family::alarm : Family::barrier;
 }
@@ -49,7 +55,7 @@ bool also_speaks_to_others(const Bytes& payload, Family meant) {
     const auto mentions = [&](std::string_view word) {
         return boost::icontains(std::string{payload.begin(), payload.end()}, word);
     };
-    return std::ranges::any_of(words_in(payload, " \t\r\n:.,;!\"=&+/()"), [&](const std::string& word) {
+    return std::ranges::any_of(possible_actions_in(payload), [&](const std::string& word) {
         return family_of_action(word) == others &&
                (word != "stop" || mentions("siren") || mentions("horn") || mentions("alarm"));
     });
@@ -63,9 +69,10 @@ bool is_usual_topic(std::string_view word) {
 // The command's first word, or its second after a kind.
 std::string action_in(const Bytes& payload) {
     if (const auto object = nlohmann::json::parse(payload, nullptr, false); object.is_object()) {
-        const nlohmann::json topic = object.value("topic", nlohmann::json(""));
+        const nlohmann::json topic = object.value("topic", nlohmann::json{});
         const nlohmann::json action = object.value("action", nlohmann::json{});
-        const bool is_usual = topic.is_string() && is_usual_topic(plain_name(topic.get<std::string>()));
+        const bool is_usual =
+            topic.is_null() || (topic.is_string() && is_usual_topic(plain_name(topic.get<std::string>())));
         return is_usual && action.is_string() ? plain_name(action.get<std::string>()) : "";
     }
     std::vector<std::string> words = words_in(payload, " \t\r\n:.,;!");

@@ -41,13 +41,17 @@ export function actionIn(text) {
 
 export const kindsOf = (units) => new Set(units.map(({ kind }) => KINDS.get(kind)));
 
-function hasOtherTopic(text) {
+function objectIn(text) {
   try {
-    const { topic = "" } = JSON.parse(text);
-    return typeof topic !== "string" || (topic.trim() !== "" && !KINDS.has(topic.trim().toLowerCase()));
+    return JSON.parse(text);
   } catch {
-    return false;
+    return null;
   }
+}
+
+function hasOtherTopic(text) {
+  const topic = objectIn(text)?.topic ?? "";
+  return typeof topic !== "string" || (topic.trim() !== "" && !KINDS.has(topic.trim().toLowerCase()));
 }
 
 // Whether the roster says that a zone's command is not for this member. The rule is that of bystanders.cpp,
@@ -56,7 +60,7 @@ export function standsBy({ kind }, text, kindsInZone) {
   const action = actionIn(text);
   const meant = actionsWith(action);
   const others = meant === BARRIER ? ALARM : BARRIER;
-  const isForBoth = action === "stop" || text.toLowerCase().split(/[\s:.,;!"=&+/()]+/)
+  const isForBoth = action === "stop" || text.toLowerCase().split(objectIn(text) ? '"' : /[\s:.,;!"=&+/()]+/)
     .some((word) => takes(others, word) && (word !== "stop" || /siren|horn|alarm/i.test(text)));
   return Boolean(meant && (kindsInZone?.has(meant) || (isForBoth && kindsInZone?.has(others))))
     && !hasOtherTopic(text) && (PASSIVE_KINDS.includes(kind) || (KINDS.get(kind) === others && !isForBoth));

@@ -19,6 +19,21 @@ TEST(SwappedGate, ClosesWhenTheProofComesHoweverLate) {
     EXPECT_EQ(gate.reports, Words{"1 done"});
 }
 
+TEST(SwappedGate, StillAwaitsTheProofIfItStartsBeforeItsNode) {
+    UnitRig gate;
+    gate.add("close", awaited);
+    gate.step();
+    gate.reboot();
+    gate.is_silent = true;
+    EXPECT_ANY_THROW(gate.step());
+    gate.is_silent = false;
+    gate.step_at({1, 30});
+    EXPECT_EQ(gate.reports, Words{});
+    gate.log[0].update(signed_late);
+    gate.step_at({31, 60});
+    EXPECT_EQ(gate.moves, Words{"close"});
+}
+
 TEST(SwappedGate, MeanwhileObeysALaterCommandAndNoEarlierOpen) {
     UnitRig gate;
     gate.add("open");

@@ -77,7 +77,10 @@ CommandUpdate told_progress(const BookedCommand& command) {
     }
     for (Receipt& receipt : progress.receipts) {
         receipt.state = told_state(command, receipt);
-        if (receipt.state == ReceiptState::cancelled && may_have_reached_all(command)) {
+        // A unit gets a repeat too, though the first try may not have been for it.
+        const bool may_be_void =
+            receipt.state == ReceiptState::delivered && progress.may_be_repeat && !progress.index;
+        if (may_be_void || (receipt.state == ReceiptState::cancelled && may_have_reached_all(command))) {
             receipt.state = ReceiptState::unknown;
         }
         if (receipt.state != ReceiptState::failed) {

@@ -547,6 +547,22 @@ TEST_F(Retry, NorIsItsDeliveryTakenBackOnceItProvesARepeat) {
     EXPECT_EQ(spare.progress(retry).receipts.at(0).state, ReceiptState::delivered);
 }
 
+// A unit may have joined its zone between the two tries.
+TEST_F(Retry, NoDeliveryIsToldOfAnEntryWhoseIndexIsNot) {
+    admit(spare);
+    const Ticket retry = spare.submit(keyed(uuid(1), "open", {gate}));
+    log.resize(1);
+    order_next(spare);
+    spare.log.gaps.add({1, 1});
+    spare.console->on_own_entry(2, log[1]);
+    enter_receipts(spare.console->book(), gate, {.through = 2});
+    spare.sync();
+    ASSERT_EQ(spare.progress(retry).index, std::nullopt);
+    EXPECT_EQ(spare.progress(retry).receipts.at(0).state, ReceiptState::unknown);
+    catch_up(spare);
+    EXPECT_EQ(spare.progress(retry).receipts.at(0).state, ReceiptState::delivered);
+}
+
 class RetryAtPresent : public Retry {
 protected:
     // The first two entries are other consoles'.
