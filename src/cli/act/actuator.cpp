@@ -63,7 +63,7 @@ Actuator::Actuator(Topic topic, std::optional<double> late_max_s, TopicState sav
     }
     for (Pending& command : state_.commands) {
         command.is_safe = is_safe(command);
-        command.since_s = around_.now_s();
+        command.first_seen_s = command.since_s = around_.now_s();
         command.may_have_happened |= state_.topic.once && command.cursor == interrupted_;
         if (command.cursor.empty()) {
             command.seen.expiry = Expiry::live;  // 3.0.0 kept the cursor of any last move that had an expiry
@@ -320,7 +320,7 @@ void Actuator::take_in(std::vector<Pending> commands) {
         return command.index <= found_through_.value_or(command.index);
     };
     for (Pending& command : commands) {
-        command.since_s = around_.now_s();
+        command.first_seen_s = command.since_s = around_.now_s();
         command.is_timely = command.cursor == state_.timely;
         if (has_read_ && !is_new_ && !state_.has_gone_back) {
             command.seen.reported.reset();  // it is news here, so that is another reader's
@@ -359,6 +359,10 @@ void Actuator::note_times(Pending& command) const {
     const bool is_early = command.late_s().value_or(0) < 0;
     command.was_early |= is_early;
     command.may_have_happened &= !is_early;
+    if (command.is_safe && command.seen.expiry == Expiry::expired) {
+        const double then_s = command.seen.since_stamp_min_s - (situation_.now_s - command.first_seen_s);
+        command.is_timely |= then_s < command.seen.expires_after_s;
+    }
     // In doubt, a safe one counts as having come in time.
     command.is_timely |= command.seen.expiry == Expiry::live || (command.seen.expiry == Expiry::unknown &&
                                                                  command.is_safe && situation_.is_caught_up);

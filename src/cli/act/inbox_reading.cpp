@@ -64,6 +64,7 @@ Sighting sighting_of(const Json& entry, const NodeView& view) {
         .stamped_s = static_cast<double>(stamp) * view.stamp_s,
         .since_stamp_s = field_of<double>(entry, "since_stamp_s"),
         .since_stamp_min_s = since_stamp_min_of(entry),
+        .expires_after_s = field_of<double>(entry, "expires_after_s"),
         .before_installation = entry.at("before_installation"),
         .is_surely_before_installation = entry.at("vs_installation") == "before"};
     if (entry.contains("reported")) {

@@ -19,6 +19,7 @@ struct Sighting {
     double stamped_s = 0;            // in mesh time
     std::optional<double> since_stamp_s;
     double since_stamp_min_s = 0;
+    std::optional<double> expires_after_s;  // its stamp
     bool before_installation = false;
     bool is_surely_before_installation = false;
     std::optional<Outcome> reported;  // the node's record, which stands in for one that was lost here
@@ -42,7 +43,8 @@ struct Pending {
     bool was_early = false;  // seen before its start time; if it is unsafe, since its node started
     std::optional<LogIndex> known_at_start;  // no later entry was given before its start time
     bool is_doubted = false;
-    double since_s = 0;  // when it was first seen, or `is_doubted` last changed
+    double first_seen_s = 0;  // by this process
+    double since_s = 0;       // when it was first seen, or `is_doubted` last changed
 
     // Past its start time. Nothing if it has none, or the node cannot tell.
     [[nodiscard]] std::optional<double> late_s() const {

@@ -217,6 +217,18 @@ TEST(Position, ThatIsSafeAndMayHaveComeInTimeDoesNotExpireBehindAMove) {
     EXPECT_EQ(gate.moves, (Words{"open", "close"}));
 }
 
+TEST(Position, ThatIsSafeIsJudgedByItsAgeWhenFirstSeenOnceThatIsKnown) {
+    for (const int age_s : {12, 100}) {
+        UnitRig gate;
+        gate.status["caught_up"] = false;
+        gate.add("close", {{"expiry", "unknown"}, {"expires_after_s", 5}});
+        gate.step();
+        gate.log.back().update({{"expiry", "expired"}, {"age_min_s", age_s}});
+        gate.step_at({10, 30});
+        EXPECT_EQ(gate.moves, age_s == 12 ? Words{"close"} : Words{});
+    }
+}
+
 TEST(Event, ThatHadBegunFailsAsInterruptedWhateverElseIsTrueOfIt) {
     for (const bool is_stopped : {false, true}) {
         UnitRig siren{siren_topic()};
