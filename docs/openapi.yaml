@@ -599,7 +599,6 @@ components:
       properties:
         number: {type: integer}
         voided: {$ref: "#/components/schemas/Ids"}
-        retires: {type: boolean, description: It takes units off the roster.}
         consoles: {$ref: "#/components/schemas/Ids"}
         index: {type: integer, format: int64, description: That of its entry.}
         signed: {type: string, description: Its bytes in hexadecimal.}

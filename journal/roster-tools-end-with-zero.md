@@ -1,6 +1,6 @@
 # What `provision` must have done before it ends with 0
 
-Two of its results were weaker than an operator would take them to be. Both options below were weighed by argument, and only the chosen ones were built.
+Two of its results were weaker than an operator would take them to be. The options in the tables were weighed by argument alone.
 
 ## A gate that is added with no console
 
@@ -16,9 +16,15 @@ That costs the depot with no console in reach. `--unawaited` gives it the former
 
 ## A unit that is off the roster reads on
 
-`--retire` is at a console anyway, so it now changes the key. That costs a census, a reading of the console's log and the key's pages, as `revoke` does. The pages are signed after the run's new units are in the register, so that those get wraps.
+`--retire` is at a console anyway, so it was made to change the key. Its tester then lost a "close" in three ways:
 
-`--replace` does not:
+- The retired relay was the only path to the gates, and could forward no more.
+- An earlier retired unit still made up the quorum, and the order stopped.
+- A restored register had no wrap for an added unit.
+
+The first has no quick guard, since the census of links leaves out consoles and retired units. A gate that is cut off is worse than a unit of one's own that reads on, so this was undone.
+
+`--replace` has further obstacles:
 
 | option | why not |
 | --- | --- |

@@ -4,6 +4,4 @@
 
 **Cause.** A retirement changed no key.
 
-**Fix.** `--retire` changes the key, and ends with 4 until that is done. [`--replace` cannot](../roster-tools-end-with-zero.md).
-
-**Test.** `test_a_retired_unit_reads_no_more`.
+**Open.** A fix was [built and undone](../roster-tools-end-with-zero.md). `test_a_retirement_alone_takes_the_key_from_its_unit` is expected to fail.

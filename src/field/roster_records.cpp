@@ -160,8 +160,10 @@ std::vector<Bytes> lost_enrolments(const MeshRecords& records, const Register& k
         // If it displaces no unit, its zones can await it before it comes on. A spare for a retired id is a
         // reader by then.
         const bool is_retired = roster.holder(id).is_retired;
+        // Of two bundles, the later may be the spare.
+        const bool is_only_bundle = generation == roster.holder(id).incarnation.generation + 1;
         const bool is_new_member =
-            (is_retired || !roster.lists(id)) && !known.names.label_of(id).zones.empty();
+            is_only_bundle && !roster.lists(id) && !known.names.label_of(id).zones.empty();
         if (((was_seen && !is_retired) || is_new_member) && roster.would_count(enrolment)) {
             lost.push_back(bytes);
         }

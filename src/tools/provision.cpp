@@ -130,7 +130,7 @@ std::string describe_change(const RosterChanged& changed) {
     }
     if (!changed.retired.empty()) {
         words +=
-            fmt::format("Retired: {}. The mesh has a new key, which they lack. Back up the register again.\n",
+            fmt::format("Retired: {}. They can read along, and forward, until you run `emberline revoke`.\n",
                         listed(changed.retired));
     }
     return words;
@@ -205,7 +205,7 @@ void require_all_awaited(const ProvisionOptions& options, const Roster& roster) 
 // bundle can have that unit's key until the register has it as done.
 void finish_former_orders(const ProvisionOptions& options, OrderDesk& desk, Output& output) {
     if (const Register known = read_register(options.desk.folder);
-        !known.renews_consoles || voided_after(known.history, known.history.confirmed).empty()) {
+        !known.renews_consoles || revoked_after(known.history, known.history.confirmed).empty()) {
         return;
     }
     if (const std::string obstacle = shut_out_former_units(options.desk, desk, output); !obstacle.empty()) {
@@ -224,15 +224,6 @@ RosterChanged change_at_console(const ProvisionOptions& options, const Roster& r
         throw CommandFailure(
             ExitCode::undecided,
             "A retired id is not yet back in its zones. Run this again, here or at any other console");
-    }
-    if (const std::string obstacle = options.retire.empty() && changed.retired.empty()
-                                         ? ""
-                                         : shut_out_former_units(options.desk, desk, output);
-        !obstacle.empty()) {
-        throw CommandFailure(ExitCode::undecided,
-                             fmt::format("The units are retired, but CAN STILL READ, since the key has not "
-                                         "changed yet. {}\nRun this again, or `emberline revoke` with no id",
-                                         obstacle));
     }
     finish_former_orders(options, desk, output);
     return changed;
@@ -268,7 +259,9 @@ ExitCode run_provision(const ProvisionOptions& options, Output& output) {
     bool is_pending = false;
     const auto tell = [&](Provisioned done) {
         if (is_change) {
-            done.pending.clear();  // the log lists them all, even if a change of key is still open
+            // The log lists all others, even if a change of key is still open.
+            const std::set<NodeId> returning = read_register(options.desk.folder).returning;
+            std::erase_if(done.pending, [&](NodeId id) { return !returning.contains(id); });
         }
         // A swap is not held up by an earlier run's units.
         is_pending = !done.pending.empty() &&
@@ -332,10 +325,9 @@ void add_provision_command(Command program) {
     const Option rename =
         command.flag("--rename", options.rename,
                      "Give running units the roster's names, zones, places and kinds, through a console");
-    const Option retire = command
-                              .option("--retire", options.retire,
-                                      "Take these nodes off the roster and change the key, through a console")
-                              .excludes(replace);
+    const Option retire =
+        command.option("--retire", options.retire, "Take these nodes off the roster, through a console")
+            .excludes(replace);
     command.flag("--unawaited", options.unawaited,
                  "Add to zones with no console, though those are confirmed without a unit until it is on");
     command.option("--not-founders", options.not_founders, "Nodes that must not found the new mesh");

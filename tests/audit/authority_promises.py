@@ -87,12 +87,7 @@ def every_other_unit_follows_the_key(history: History) -> Findings:
     for event in history.all("revoke"):
         yield unless(event["code"] in (0, *UNFINISHED), f"revoke ended with {event['code']}: {event['words']}")
     further = [order["index"] for order in history.key_orders if not order["voided"]]
-    once = len(history.key_orders) - len(further) == 1
-    for retirement in (order["index"] for order in history.orders if order.get("retires")):
-        keys = [index for index in further if index > retirement]
-        yield unless(len(keys) == 1, f"the retirement at {retirement} brought the keys at {keys}")
-        further = [index for index in further if index < retirement]
-    once = once and len(further) <= len(history.enrolled)
+    once = len(history.key_orders) - len(further) == 1 and len(further) <= len(history.enrolled)
     once = once and all(index > enrolment for index, enrolment in zip(further, history.enrolled.values()))
     yield unless(once, f"revoke made the orders {history.key_orders}")
     due = len(history.orders), max((order["number"] for order in history.key_orders), default=0), False

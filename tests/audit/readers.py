@@ -152,7 +152,7 @@ def read_inbox(part: Part, node: int) -> None:
 def read_orders(part: Part, console: int) -> None:
     while (answer := api.request(part.reach(console), "/v1/orders"))[0] != 200:
         part.sleep()
-    orders = [{key: order[key] for key in ("number", "index", "voided", "retires")} for order in answer[1]["orders"]]
+    orders = [{key: order[key] for key in ("number", "index", "voided")} for order in answer[1]["orders"]]
     part.recorder.write("orders", orders=orders, enrolments=[each["index"] for each in answer[1]["enrolments"]])
 
 

@@ -343,7 +343,7 @@ def test_a_gate_whose_zone_was_closed_while_it_was_retired_does_not_open(make_me
     eventually(lambda: gate.saved.exists() and json.loads(gate.saved.read_text())["position"] == "open")
     reboot(gate)
     field.change("--retire", field.gate.id)
-    field.other.log(field.base.send("close", targets="zone:north")["index"])
+    field.gate.log(field.base.send("close", targets="zone:north")["index"])
     if comes_back:
         field.gate.kill()
         gate.saved.unlink()

@@ -99,7 +99,7 @@ def test_renaming_and_retiring(run_killed: Cli, lone_console: LiveNode, cli: Cli
         was_killed = run_killed(step, *words).returncode == -signal.SIGKILL
         cli(*words)
         status = lone_console.status()
-        assert (status["zones"], status["orders"]["count"]) == ([f"zone-{step}"], 3 * step)
+        assert (status["zones"], status["orders"]["count"]) == ([f"zone-{step}"], 2 * step)
         if not was_killed:
             break
     assert step > 5

@@ -23,3 +23,14 @@ def test_an_inbox_gives_a_late_signed_close_though_another_command_has_followed_
     field.truck.start()
     eventually(lambda: field.gate.log(1, close)[0]["authenticated"])
     promise(field.gate.call("GET", "/v1/inbox", follow="false", after=cursor).lines[0].get("index") == close)
+
+
+def test_a_retirement_alone_takes_the_key_from_its_unit(field):  # noqa: F811
+    field.change("--retire", field.gate.id)
+    promise(field.base.status()["orders"]["key"] > 0)
+
+
+def test_a_target_keeps_its_minus_sign(field):  # noqa: F811
+    field.rows[field.gate.id] = "gate,east-gate,Level 1"
+    field.change("--rename")
+    promise(field.base.call("POST", "/v1/commands", b"open", targets="zone:Level -1", wait="queued").status == 400)

@@ -64,12 +64,13 @@ def test_one_that_was_replaced_with_no_console_is_pending(lone_console: LiveNode
     assert awaited_in_north(lone_console) == [2, 3]
 
 
-def test_a_retired_unit_reads_no_more(field: Field) -> None:
-    field.change("--retire", field.gate.id)
-    assert field.base.status()["orders"]["key"] > 0
-    secret = field.base.send("secret", wait="delivered")["index"]
-    field.other.log(secret)
-    assert field.gate.status()["delivered"] < secret
+def test_its_spare_is_not_enrolled_in_its_place(lone_console: LiveNode, change: Cli, cli: Cli) -> None:
+    change(NORTH, lone_console)
+    change(NORTH, lone_console, "--retire", 2)
+    for _ in "unit", "spare":
+        cli("provision", "site.csv", "--replace", 2, "--unawaited", code=4)
+    assert change(NORTH, lone_console, "--json", code=4)["pending"] == [2]
+    assert lone_console.call("GET", "/v1/orders").json["enrolments"] == []
 
 
 def test_a_retirement_ends_a_spare_that_the_register_has_forgotten(field: Field) -> None:

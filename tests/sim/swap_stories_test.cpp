@@ -182,6 +182,25 @@ TEST_F(SwapStory, OpenBugAndForThoseThatAnEarlierReleaseSent) {
     expect_open_bug([&] { EXPECT_THAT(binding(gate), ElementsAre(close)); });
 }
 
+TEST_F(SwapStory, OpenBugARetiredIdsNewGateNeedsNoWordFromItsSender) {
+    const LogIndex close = tell_gate();
+    mesh.crash(console);
+    mesh.run_for(60s);
+    office.retire({gate});
+    carry_records();
+    swap();
+    mesh.run_for(60s);
+    expect_open_bug([&] { EXPECT_THAT(binding(gate), ElementsAre(close)); });
+}
+
+TEST_F(SwapStory, OpenBugAConsoleThatHasSignedOffStillSigns) {
+    const LogIndex close = tell_gate();
+    mesh.call(console, [](Node& sender, Instant now) { sender.sign_off(now); });
+    mesh.run_for(60s);
+    revoke_and_swap();
+    expect_open_bug([&] { EXPECT_THAT(binding(gate), ElementsAre(close)); });
+}
+
 class SeededSwapStory : public SwapStory, public testing::WithParamInterface<std::uint64_t> {};
 
 TEST_P(SeededSwapStory, EveryCommandBindsTheNewGateWhereverItWasAtTheSwap) {

@@ -354,7 +354,7 @@ void restore_orders(std::vector<Bytes> orders, KeyNumber key_in_use, Authority& 
         }
         for (const NodeId node : order->voided) {
             draw_next_keys(current, node, order->salt);
-            owes_a_key = owes_a_key || order->number > key_in_use;
+            owes_a_key = owes_a_key || (order->number > key_in_use && order->retired.empty());
             restored.revoked.insert(node);
             roles.try_emplace(node, Role::relay);
         }
