@@ -1,5 +1,7 @@
 #include "core/replica/log/gap_filler.h"
 
+#include <ranges>
+
 namespace emberline {
 
 GapFiller::GapFiller(EntryStore& entry_store, WriteQueue& writes, std::optional<LogPosition> copy,
@@ -34,6 +36,9 @@ std::optional<IndexRange> GapFiller::gap_past_copy() const {
 }
 
 void GapFiller::hear(LogIndex index, StoredEntry unpacked) {
+    if (index == proof_wanted()) {
+        try_proof(index, unpacked);
+    }
     const std::optional<IndexRange> gap = wanted();
     if (!gap || index < gap->first || index - gap->first >= refill_window ||
         !entry_store_.state().gaps.around(index)) {
@@ -53,6 +58,29 @@ bool GapFiller::doubts(LogIndex index) const {
     const LogState& state = entry_store_.state();
     return index >= doubted_.first && index <= doubted_.last && !state.gaps.empty() &&
            state.gaps.ranges().back().last > std::max(index, state.judged.index);
+}
+
+// The latest comes first. Whatever follows it is at or past a run that some log has proved, or will.
+std::optional<LogIndex> GapFiller::proof_wanted() const {
+    const LogState& state = entry_store_.state();
+    const auto gaps = state.gaps.ranges() | std::views::reverse;
+    const auto gap = std::ranges::find_if(
+        gaps, [&](IndexRange one) { return doubts(one.first - 1) && entry_store_.holds(one.first - 1); });
+    return gap == gaps.end() || state.fork || *gap == wanted() ? std::nullopt : std::optional{gap->first};
+}
+
+void GapFiller::try_proof(LogIndex index, const StoredEntry& unpacked) {
+    const std::optional<LogHash> previous = entry_store_.hash_at(index - 1);
+    if (!previous || !complete_hash(*previous, unpacked)) {
+        return;
+    }
+    const LogState& state = entry_store_.state();
+    doubted_.last = 0;
+    for (const IndexRange gap : state.gaps.ranges()) {
+        if (gap.last < index && gap.last > state.judged.index) {
+            doubted_.last = gap.first - 1;
+        }
+    }
 }
 
 std::optional<LogPosition> GapFiller::contradicted() const {

@@ -29,6 +29,7 @@ public:
     void doubt_past();
     // An entry before a gap is in doubt from then, or from a restart, until a fetched one has followed it.
     [[nodiscard]] bool doubts(LogIndex index) const;
+    [[nodiscard]] std::optional<LogIndex> proof_wanted() const;  // as in LogFeed
     [[nodiscard]] std::optional<LogPosition> contradicted() const;
 
     // The last entry that this node knows to exist. A copy may reach past the tip.
@@ -38,6 +39,7 @@ public:
 
 private:
     [[nodiscard]] std::optional<IndexRange> gap_past_copy() const;
+    void try_proof(LogIndex index, const StoredEntry& unpacked);
     void try_copy();
     void drop_copy();
     [[nodiscard]] bool take_next();

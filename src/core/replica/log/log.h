@@ -36,6 +36,7 @@ public:
     [[nodiscard]] bool has_entry(LogIndex index) const override;
     [[nodiscard]] std::optional<Bytes> packed_entry(LogIndex index) override;
     [[nodiscard]] std::optional<Bytes> presumed_entry(LogIndex index) override;
+    [[nodiscard]] std::optional<LogIndex> proof_wanted() const override { return filler_.proof_wanted(); }
     [[nodiscard]] unsigned doubts() const override { return doubts_; }
     void hear_entry(LogIndex index, ByteView packed) override;
     [[nodiscard]] std::optional<LogPosition> contradicted() const override { return filler_.contradicted(); }

@@ -27,6 +27,9 @@ public:
     [[nodiscard]] virtual std::optional<Bytes> packed_entry(LogIndex index) = 0;
     // Likewise, but also one that is in doubt. It serves to decode the entry that will prove it.
     [[nodiscard]] virtual std::optional<Bytes> presumed_entry(LogIndex index) { return packed_entry(index); }
+    // The entry that would prove the latest run of those in doubt, unless first_gap() starts with it.
+    // hear_entry() takes it.
+    [[nodiscard]] virtual std::optional<LogIndex> proof_wanted() const { return std::nullopt; }
     // How often its past has come into doubt. So has then whatever was fetched before.
     [[nodiscard]] virtual unsigned doubts() const { return 0; }
     // Takes an entry that lies in a gap, in any order within refill_window of the gap's start. It must come

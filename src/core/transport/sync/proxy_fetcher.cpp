@@ -26,8 +26,25 @@ constexpr Duration way_time = 5s;
 constexpr Duration way_interval = 30s;
 // A neighbour that has long asked in vain reports three times in this.
 constexpr Duration carrying_time = 60s;
+// A turn outlasts the patience of a neighbour that must run an errand for it.
+constexpr Duration turn_time = long_patience + 5s;
 
 }  // namespace
+
+void ProxyFetcher::take_turns(Instant now) {
+    if (!log_.proof_wanted()) {
+        own_stuck_.reset();
+    } else if (const LogIndex at = log_.first_gap().value_or(IndexRange{}).first;
+               !own_stuck_ || own_stuck_->at != at) {
+        own_stuck_ = Stuck{at, now};
+    }
+    is_proofs_turn_ = own_stuck_ && (now - own_stuck_->since) / turn_time % 2 == 1;
+}
+
+std::optional<IndexRange> ProxyFetcher::proof_due() const {
+    const std::optional<LogIndex> index = is_proofs_turn_ ? log_.proof_wanted() : std::nullopt;
+    return index ? std::optional{IndexRange{*index, *index}} : std::nullopt;
+}
 
 bool ProxyFetcher::comes_soon(LogIndex index) const {
     const std::optional<IndexRange> own = log_.first_gap();
@@ -88,6 +105,9 @@ void ProxyFetcher::hear_peer(Instant now, NodeId peer, IndexRange want) {
 }
 
 std::optional<IndexRange> ProxyFetcher::errand_to(NodeId peer) const {
+    if (const std::optional<IndexRange> proof = proof_due()) {
+        return proof;
+    }
     return errand_ && errand_->client != peer ? lacking_of(errand_->range) : std::nullopt;
 }
 
@@ -99,6 +119,7 @@ void ProxyFetcher::give_way(Instant now) {
 }
 
 bool ProxyFetcher::step(Instant now) {
+    take_turns(now);
     if (errand_) {
         last_errand_ = now;
         const std::optional<IndexRange> rest = lacking_of(errand_->range);
@@ -134,6 +155,9 @@ bool ProxyFetcher::own_gap_comes_first() const {
 }
 
 std::optional<IndexRange> ProxyFetcher::first_gap() const {
+    if (const std::optional<IndexRange> proof = proof_due()) {
+        return proof;
+    }
     if (own_gap_comes_first()) {
         return log_.first_gap();
     }
@@ -154,7 +178,7 @@ std::optional<Bytes> ProxyFetcher::presumed_entry(LogIndex index) {
 }
 
 void ProxyFetcher::hear_entry(LogIndex index, ByteView packed) {
-    if (!errand_ || comes_soon(index)) {
+    if (!errand_ || comes_soon(index) || index == log_.proof_wanted()) {
         log_.hear_entry(index, packed);
         return;
     }

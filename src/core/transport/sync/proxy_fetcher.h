@@ -13,6 +13,8 @@ inline constexpr std::size_t errand_entries_max = 2 * refill_window;
 // start not at all, so a neighbour with no other way to the mesh could wait for hours, or for ever. When such
 // a neighbour gets nowhere, this node fetches what it lacks first, and keeps that in memory to pass on.
 // Nothing here is checked: the neighbour does that, as with any refill.
+// Two logs may also each hold in doubt what the other lacks. So one whose refill stands asks by turns for the
+// entry that ends its doubt.
 class ProxyFetcher final : public LogFeed {
 public:
     ProxyFetcher(LogFeed& log, const Caps& caps) : log_(log), stuck_max_(caps.refill_clients) {}
@@ -21,7 +23,7 @@ public:
     void hear_wants(Instant now, NodeId neighbour, const Wants& wants, bool hears_few = false);
     // A peer on an IP link has asked for these.
     void hear_peer(Instant now, NodeId peer, IndexRange want);
-    // What an errand still lacks, unless it is for that peer.
+    // What an errand still lacks, unless it is for that peer. A proof comes before it.
     [[nodiscard]] std::optional<IndexRange> errand_to(NodeId peer) const;
     // A neighbour has fallen behind, and is hardly heard over this node's own refill. Now and then, that
     // pauses.
@@ -54,6 +56,8 @@ private:
         Instant moved;  // when it began, or last got further
     };
 
+    void take_turns(Instant now);
+    [[nodiscard]] std::optional<IndexRange> proof_due() const;
     [[nodiscard]] bool own_gap_comes_first() const;
     [[nodiscard]] bool comes_soon(LogIndex index) const;
     [[nodiscard]] bool carries(LogIndex index) const;
@@ -64,6 +68,8 @@ private:
     LogFeed& log_;
     std::size_t stuck_max_;
     std::map<NodeId, Stuck> stuck_;
+    std::optional<Stuck> own_stuck_;  // while a proof is wanted
+    bool is_proofs_turn_ = false;
     std::optional<ProxyFetch> errand_;
     std::optional<Instant> pauses_until_;  // its own refill, which would fill the air
     Instant next_way_ = Instant::min();
