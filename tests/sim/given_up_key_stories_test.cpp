@@ -1,4 +1,5 @@
 // One side of a cut changes the key and is lost with the register. The rest go on, with a backup of it.
+#include "core/wire/history_call.h"
 #include "scenario/provisioning.h"
 #include "sim/simulated_register.h"
 #include "sim/stories.h"
@@ -11,6 +12,8 @@ using testing::HasSubstr;
 
 class GivenUpKey : public testing::Test {
 protected:
+    explicit GivenUpKey(MeshOptions options = {}) : mesh(scenario, std::move(options)) {}
+
     // The given-up key has no wrap for the four voters that survive.
     void SetUp() override {
         mesh.run_for(15s - mesh.now());
@@ -81,7 +84,7 @@ protected:
     }
 
     const Scenario scenario = field(yard_of(24), 2);
-    Mesh mesh{scenario};
+    Mesh mesh;
     SimulatedRegister original{scenario, mesh};
     SimulatedRegister backup{scenario, mesh};
     std::vector<NodeId> lost;
@@ -97,6 +100,32 @@ TEST_F(GivenUpKey, ALostUnitThatReturnsShutsNobodyOutAndRaisesAnAlarm) {
     for (int look = 0; look < 10; ++look) {
         ASSERT_THAT(mesh.status(lost[0]).alarms, Contains(HasSubstr("another history and another key")));
         mesh.run_for(1min);
+    }
+}
+
+class RecordedCalls : public GivenUpKey {
+protected:
+    RecordedCalls() : GivenUpKey({.spares = {{node(24), {0, 0}}}}) {}
+};
+
+TEST_F(RecordedCalls, DoNotRaiseTheAlarmOfASplitAgain) {
+    std::vector<Bytes> calls;
+    mesh.on_air = [&](const AirRecord& air) {
+        if (read_history_call(mesh.host(node(1)).config().mesh, air.frame)) {
+            calls.emplace_back(air.frame.begin(), air.frame.end());
+        }
+    };
+    lost.push_back(node(2));
+    std::ranges::for_each(lost, [&](NodeId one) { mesh.boot(one); });
+    mesh.run_for(4min);
+    ASSERT_THAT(mesh.status(node(1)).alarms, Contains(HasSubstr("split")));
+    mesh.on_air = {};
+    std::ranges::for_each(lost, [&](NodeId one) { mesh.crash(one); });
+    mesh.run_for(5min);
+    for (const Bytes& call : calls) {
+        mesh.transmit(spare_node(0), call);
+        mesh.run_for(2s);
+        ASSERT_THAT(mesh.status(node(1)).alarms, IsEmpty());
     }
 }
 

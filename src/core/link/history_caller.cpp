@@ -12,6 +12,8 @@ namespace {
 constexpr Duration call_gap_min = 6s;
 constexpr Duration call_gap_max = 14s;
 constexpr Duration stranger_remembered = 2min;  // three of its hellos
+// An older call is a recording, or is for units that have another clock.
+constexpr Duration call_life = stranger_remembered + 10s;
 
 }  // namespace
 
@@ -30,7 +32,7 @@ void HistoryCaller::wait(Instant now) {
     due_ = now + random_.between(call_gap_min, call_gap_max);
 }
 
-void HistoryCaller::hear_unopened(Instant now, ByteView frame) {
+void HistoryCaller::hear_unopened(Instant now, Slot mesh_time, ByteView frame) {
     if (const std::optional<Label> label = read_label(frame)) {
         if (label->form == LabelForm::full && label->version == wire_format_version &&
             is_apart_from(label->origin.view)) {
@@ -41,7 +43,11 @@ void HistoryCaller::hear_unopened(Instant now, ByteView frame) {
         }
     } else if (const std::optional<HistoryCall> heard = read_history_call(config_.mesh, frame);
                heard && heard->unprompted == 0) {
-        is_apart_from(heard->view) ? keys_.hear_call(now, *heard) : wait(now);
+        if (!is_apart_from(heard->view)) {
+            wait(now);
+        } else if (std::abs(mesh_time - heard->prompted_at) <= call_life / stamp_tick) {
+            keys_.hear_call(now, *heard);
+        }
     }
 }
 
@@ -57,8 +63,9 @@ std::optional<Instant> HistoryCaller::call_due(Instant now) const {
 
 Bytes HistoryCaller::call(Instant now) {
     wait(now);
-    return write_history_call(config_.mesh, {config_.id, config_.orders.own_since, order_.membership().number,
-                                             keys_.number(), keys_.knows_of_split()});
+    return write_history_call(
+        config_.mesh, {config_.id, config_.orders.own_since, order_.membership().number, keys_.number(),
+                       keys_.knows_of_split(), 0, stranger_ ? stranger_->origin.slot : 0});
 }
 
 }  // namespace emberline

@@ -14,7 +14,7 @@ class HistoryCaller {
 public:
     HistoryCaller(const NodeConfig& config, BootId boot, const OrderFeed& order, KeyFeed& keys);
 
-    void hear_unopened(Instant now, ByteView frame);
+    void hear_unopened(Instant now, Slot mesh_time, ByteView frame);
     void hear_opened(NodeId sender);
 
     [[nodiscard]] std::optional<Instant> call_due(Instant now) const;

@@ -6,7 +6,7 @@
 #include "core/base/bits.h"
 #include "core/base/formats.h"
 #include "core/service/proof/crypto.h"
-#include "core/wire/cipher.h"
+#include "core/wire/frame_cipher.h"
 
 namespace emberline {
 
@@ -27,6 +27,7 @@ Bytes write_history_call(MeshId mesh, const HistoryCall& call) {
     out.number(call.key);
     out.flag(call.knows_of_split);
     out.number(call.unprompted);
+    out.number(static_cast<std::uint64_t>(call.prompted_at));
     Bytes frame = std::move(out).take();
 
     std::array<std::uint8_t, sizeof mesh> key{};
@@ -46,7 +47,8 @@ std::optional<HistoryCall> read_history_call(MeshId mesh, ByteView frame) {
                            .view = static_cast<ViewNumber>(in.number_up_to(~ViewNumber{0})),
                            .key = static_cast<KeyNumber>(in.number_up_to(~KeyNumber{0})),
                            .knows_of_split = in.flag(),
-                           .unprompted = static_cast<std::uint32_t>(in.number_up_to(~std::uint32_t{0}))};
+                           .unprompted = static_cast<std::uint32_t>(in.number_up_to(~std::uint32_t{0})),
+                           .prompted_at = static_cast<Stamp>(in.number_up_to(slot_limit))};
     return in.ok() && std::ranges::equal(frame, write_history_call(mesh, call)) ? std::optional{call}
                                                                                 : std::nullopt;
 }

@@ -92,7 +92,8 @@ void Events::appeal(Instant now) {
     const Stamp mesh_time = host_.mesh_time(now);
     const Stamp late = mesh_time % appeal_period;
     const NoticeKey name{Topic::event, no_node, static_cast<std::uint64_t>(mesh_time - late)};
-    const std::vector<NodeId> consoles = host_.admitted();
+    std::vector<NodeId> consoles = host_.applicants();
+    std::ranges::copy(host_.admitted(), std::back_inserter(consoles));
     // While bulletins wait for the air, the answer may well be among them.
     if (consoles.empty() || bulletins_.contains(name) || air_paid_until_ > now) {
         return;
@@ -202,6 +203,7 @@ void Events::read(Instant now, const Notice& proven) {
         if (const auto own = own_.find(event); own != own_.items().end()) {
             own_.erase(own);
             appeal_due_.reset();
+            appeals_ = own_.items().empty() ? 0 : appeals_;
         }
         if (host_.config.role == Role::console) {
             SavedEvents::Item& item = keep(now, event);
@@ -265,7 +267,10 @@ void Events::on_timer(Instant now) {
     }
     retire_bulletins(now);
     send_due(now);
-    if (is_due(now, appeal_due_)) {
+    // No way leads to a console that is not admitted, so an appeal to one waits only for the first try.
+    const bool is_hurried = appeal_due_ && appeals_ == 0 && !own_.items().empty() &&
+                            own_.items().begin()->second.tries != 1 && !host_.applicants().empty();
+    if (is_due(now, appeal_due_) || is_hurried) {
         appeal_due_.reset();
         appeal(now);
     }

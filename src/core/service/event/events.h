@@ -22,8 +22,9 @@ public:
         GossipStore& gossip;
         std::function<Stamp(Instant)> mesh_time;
         std::function<LogIndex()> tip;
-        std::function<std::vector<NodeId>()> consoles;  // to which a way is known, nearest first
-        std::function<std::vector<NodeId>()> admitted;  // all the consoles of the view
+        std::function<std::vector<NodeId>()> consoles;    // to which a way is known, nearest first
+        std::function<std::vector<NodeId>()> admitted;    // all the consoles of the view
+        std::function<std::vector<NodeId>()> applicants;  // consoles that ask to be admitted
         std::function<bool(Instant, NodeId console, const TargetReceipt&)> unicast;
     };
 

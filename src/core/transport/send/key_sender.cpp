@@ -21,7 +21,7 @@ void KeySender::hear_unopened(Instant now, ByteView frame) {
     if (news != KeyAnswerer::News::none) {
         presence_.hurry_hello(now);
     }
-    caller_.hear_unopened(now, frame);
+    caller_.hear_unopened(now, link_.clock().slot_at(now), frame);
 }
 
 void KeySender::hear_opened(Instant now, NodeId sender) {
