@@ -2,7 +2,7 @@
 
 **Problem.** Testers found that links had copied only some of the radio's rules: they took any key, gave any checkpoint, and ran no errands. Events did not cross three links.
 
-**Keys, checkpoints and errands.** Links now ask the objects that the radio asks: `KeyStore`, `Checkpoints` and `ProxyFetcher`. A second fetcher for links was not tried, since an errand that begins on one carrier must often be served on the other. A greeting grows by a few bytes. Each carrier still has its own `ForkWatch`.
+**Keys, checkpoints and errands.** Links now ask the objects that the radio asks: `KeyStore`, `Checkpoints` and `ProxyFetcher`. A second fetcher for links was not tried, since an errand that begins on one carrier must often be served on the other. A greeting grows by a few bytes. The node owns the one `ForkWatch`. A link's claim is addressed to its peer, or its report each second would use up the answers that are owed on the radio.
 
 **Events.** Three cures were weighed, and only the last was built.
 

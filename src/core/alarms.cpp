@@ -133,7 +133,7 @@ std::vector<std::string> find_alarms(const NodeFacts& facts, const NodeStatus& s
     }
     if (troubles.air.is_busy(facts.now)) {
         alarms.push_back(fmt::format("{} Move one of the two to another channel.", busy_channel));
-    } else if (troubles.air.is_present(facts.now) && status.transport.neighbours == 0) {
+    } else if (troubles.air.is_present(facts.now) && facts.touch.peers == 0) {
         alarms.emplace_back(
             "This node hears only frames that it cannot read. Check that its bundle is this mesh's.");
     }

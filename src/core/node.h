@@ -133,6 +133,8 @@ public:
     [[nodiscard]] bool names_one_entry(LogIndex index) const;
     // Of a delivered entry, or of the one before the first. Nothing if the disk has lost it, as above.
     [[nodiscard]] std::optional<LogHash> hash_at(LogIndex index);
+    // The delivered entry after that place follows from that hash.
+    [[nodiscard]] bool continues(LogPosition position);
     [[nodiscard]] std::optional<ProofCheck> proof_check(const Entry& entry);  // as in its Delivery
     [[nodiscard]] bool has_damaged_entries() const;  // among those that it has delivered
     [[nodiscard]] EntrySearch::Progress advance(EntrySearch& search);

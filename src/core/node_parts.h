@@ -100,6 +100,7 @@ private:
     Order order_;
     Timekeeper time_;
     Health health_;
+    ForkWatch forks_{order_, log_};
     std::unique_ptr<ip::Gateway> gateway_;  // null without IP links
     std::unique_ptr<Transport> transport_;
     Instant latest_;  // the last event's time

@@ -56,14 +56,14 @@ bool lacks_recent_evidence(const NodeFacts& facts) {
     return facts.now - facts.health.evidence.value_or(facts.troubles.booted) > evidence_age_max;
 }
 
-std::optional<PauseReport> find_cut(const NodeFacts& facts, const TransportStatus& transport) {
+std::optional<PauseReport> find_cut(const NodeFacts& facts) {
     if (facts.order.voters == std::vector{facts.config.id} && facts.order.sources.size() <= 1) {
         return std::nullopt;  // it is the whole mesh
     }
     const auto cut = [](std::string reason, Duration lasted) {
         return PauseReport{PauseCause::cut_off, std::move(reason), {}, lasted};
     };
-    const Duration silence = facts.now - transport.last_heard.value_or(facts.troubles.booted);
+    const Duration silence = facts.now - facts.touch.last_heard.value_or(facts.troubles.booted);
     const Duration out_of_touch = facts.now - facts.health.contact_good_at;
     switch (facts.health.contact) {
         case Contact::Finding::cut_off:
@@ -78,17 +78,15 @@ std::optional<PauseReport> find_cut(const NodeFacts& facts, const TransportStatu
             break;
     }
     const bool has_lost_many =
-        silence > silence_min &&
-        silence * static_cast<Duration::rep>(transport.neighbours) > summed_silence_max;
-    if (transport.neighbours == 0 || has_lost_many ||
-        (silence > silence_max && lacks_recent_evidence(facts))) {
+        silence > silence_min && silence * static_cast<Duration::rep>(facts.touch.peers) > summed_silence_max;
+    if (facts.touch.peers == 0 || has_lost_many || (silence > silence_max && lacks_recent_evidence(facts))) {
         return cut("This node is cut off: it hears no other node.", silence);
     }
     return std::nullopt;
 }
 
 // A node with an empty folder cannot tell a new mesh from an old one that it has not heard yet.
-PauseReport describe_founding(const NodeFacts& facts, const TransportStatus& transport) {
+PauseReport describe_founding(const NodeFacts& facts) {
     OrderStatus order = facts.order;
     const bool awaits_itself = std::erase(order.waiting_for, facts.config.id) > 0;
     PauseReport pause{PauseCause::founding, describe_pause(order), order.waiting_for,
@@ -98,7 +96,7 @@ PauseReport describe_founding(const NodeFacts& facts, const TransportStatus& tra
         pause.reason =
             "This founder cannot vote without the log that the mesh inherits. Stop it, and give it that log: "
             "emberline log import inherited-log.jsonl";
-    } else if (!inherits && transport.neighbours == 0 && !order.waiting_for.empty()) {
+    } else if (!inherits && facts.touch.peers == 0 && !order.waiting_for.empty()) {
         pause.reason = fmt::format(
             "This node hears no other node, so it cannot tell whether the mesh runs. Bring it in range of "
             "one "
@@ -157,9 +155,9 @@ std::optional<PauseReport> find_pause(const NodeFacts& facts, const NodeStatus& 
                  status.revocation.revoked_for}};
     }
     if (order.pause == Pause::founding) {
-        return describe_founding(facts, status.transport);
+        return describe_founding(facts);
     }
-    if (std::optional<PauseReport> cut = find_cut(facts, status.transport)) {
+    if (std::optional<PauseReport> cut = find_cut(facts)) {
         return cut;
     }
     if (order.pause != Pause::none) {
@@ -247,7 +245,7 @@ void describe_node(const NodeFacts& facts, NodeStatus& status) {
     }
     status.caught_up = facts.health.caught_up;
     status.twins = facts.health.twins;
-    status.cut_off = find_cut(facts, status.transport).has_value();
+    status.cut_off = find_cut(facts).has_value();
     status.pause = find_pause(facts, status);
     if (status.pause) {
         status.pause->lasted =

@@ -3,6 +3,7 @@
 
 #include "core/health/foreign_air.h"
 #include "core/health/health.h"
+#include "core/health/touch.h"
 #include "core/replica/order/order_status.h"
 #include "core/status.h"
 
@@ -36,6 +37,7 @@ struct NodeFacts {
     const Troubles& troubles;
     bool awaits_restatement = false;
     Duration paused_for{};
+    Touch touch;  // by radio and by link
 };
 
 // Fills in the rest of a status that has the figures of the transport, the backlog and a console's queue.

@@ -145,6 +145,7 @@ def test_a_console_with_a_dead_modem_takes_a_census_by_its_link(provision):
     star(mesh)
     mesh.start()
     eventually(lambda: [unit["heard"] for unit in console.call("GET", "/v1/nodes").lines] == [True] * 3)
+    eventually(lambda: console.status()["mesh_time"] is not None)
 
 
 def test_a_link_stays_up_while_one_packet_takes_longer_than_a_peer_may_be_silent(provision, wide_area):

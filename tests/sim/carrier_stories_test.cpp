@@ -1,6 +1,6 @@
 // What a node takes and gives is the same over an IP link as by radio.
+#include "sim/carriers.h"
 #include "sim/simulated_register.h"
-#include "sim/stories.h"
 
 namespace emberline {
 namespace {
@@ -59,6 +59,25 @@ TEST(CarrierStory, AnEventFollowsAConsoleThatLeavesTheRadiosRangeAndKeepsItsLink
     warm_up(mesh);
     mesh.cut(FaultKind::partition, {console});
     expect_event_within(mesh, node(8), 25s);
+}
+
+TEST(CarrierStory, AnEventReachesAConsoleThatCannotBeAdmitted) {
+    for (const Carrier carrier : {Carrier::radio, Carrier::link}) {
+        SCOPED_TRACE(carrier);
+        Scenario scenario = base_and_valley(carrier, 12, 1, 0s, 1s);
+        std::swap(scenario.nodes.front().place, scenario.nodes.back().place);
+        std::ranges::for_each(scenario.ip_links, [](IpLink& one) { one.dialler = console; });
+        scenario.nodes[1].role = Role::console;
+        Mesh mesh{scenario};
+        warm_up(mesh);
+        mesh.crash(console);
+        ASSERT_TRUE(makes_progress(mesh));
+        ASSERT_THAT(mesh.status(node(12)).sources, ElementsAre(node(2)));
+        std::ranges::for_each(nodes(2, 11), [&](NodeId one) { mesh.crash(one); });
+        mesh.boot(console);
+        mesh.run_for(10s);
+        expect_event_within(mesh, node(12), 5s);
+    }
 }
 
 TEST(CarrierStory, APauseCountsFromWhenTheLastLinkWasHeard) {
@@ -122,18 +141,19 @@ TEST(CarrierStory, GatewaysPassOnMoreThanTheyCanCarry) {
 }
 
 // The base has the votes, and is cut off. The valley, with its own console, goes on without it.
-class SplitAtALink : public testing::Test {
+class SplitAtALink : public testing::TestWithParam<Carrier> {
 protected:
     static constexpr NodeId gateway = node(12);
     static constexpr NodeId second_console = node(14);
     static constexpr NodeId thief = node(16);
     static constexpr TrueTime mended = 8min;
 
-    static Scenario base_and_valley() {
-        Scenario both = valleys_in_a_row({12, 4});
+    static Scenario two_sides() {
+        Scenario both = base_and_valley(GetParam(), 12, 4, 30s, mended);
         both.nodes[13].role = Role::console;
-        both.ip_links[0].outages = {{30s, mended}};
-        both.ip_links.push_back(link(node(11), gateway));
+        if (GetParam() == Carrier::link) {
+            both.ip_links.push_back(link(node(11), gateway));
+        }
         return both;
     }
 
@@ -167,14 +187,14 @@ protected:
         mesh.run_for(mended + 90s - mesh.now());
     }
 
-    const Scenario scenario = base_and_valley();
+    const Scenario scenario = two_sides();
     Mesh mesh{scenario};
     SimulatedRegister original{scenario, mesh};
     SimulatedRegister backup{scenario, mesh};
     AdminSalt salt = 0;
 };
 
-TEST_F(SplitAtALink, ALostGatewayBringsNoGivenUpKeyAndRaisesAnAlarm) {
+TEST_P(SplitAtALink, ALostGatewayBringsNoGivenUpKeyAndRaisesAnAlarm) {
     change_key(original, console, {.new_key = true}, gateway);
     change_key(original, console, {.new_key = true}, gateway);
     lose_the_base_and_go_on();
@@ -188,7 +208,7 @@ TEST_F(SplitAtALink, ALostGatewayBringsNoGivenUpKeyAndRaisesAnAlarm) {
     EXPECT_THAT(mesh.status(gateway).alarms, Contains(HasSubstr("another history and another key")));
 }
 
-TEST_F(SplitAtALink, ALostGatewayThatHearsTheMeshGivesAnEmptiedUnitNoCheckpoint) {
+TEST_P(SplitAtALink, ALostGatewayThatHearsTheMeshGivesAnEmptiedUnitNoCheckpoint) {
     mesh.submit(console, "open");
     ASSERT_TRUE(mesh.run_until(
         [&] { return mesh.delivered_count(gateway) > mesh.delivered_count(second_console); }, 60s));
@@ -200,7 +220,7 @@ TEST_F(SplitAtALink, ALostGatewayThatHearsTheMeshGivesAnEmptiedUnitNoCheckpoint)
     EXPECT_EQ(mesh.status(node(11)).view, 0U);
 }
 
-TEST_F(SplitAtALink, TwoKeysOfOneNumberRaiseAnAlarm) {
+TEST_P(SplitAtALink, TwoKeysOfOneNumberRaiseAnAlarm) {
     change_key(original, console, {.new_key = true}, gateway);
     lose_the_base_and_go_on();
     change_key(backup, second_console, {.new_key = true}, node(13));
@@ -208,12 +228,14 @@ TEST_F(SplitAtALink, TwoKeysOfOneNumberRaiseAnAlarm) {
     EXPECT_THAT(mesh.status(gateway).alarms, Contains(HasSubstr("another history and another key")));
 }
 
-TEST_F(SplitAtALink, AListenerThatTheOtherSideHasRevokedRaisesAnAlarm) {
+TEST_P(SplitAtALink, AListenerThatTheOtherSideHasRevokedRaisesAnAlarm) {
     lose_the_base_and_go_on();
     change_key(backup, second_console, {.revoked = {gateway}}, node(13));
     bring_the_gateway_back();
     EXPECT_THAT(mesh.status(gateway).alarms, Contains(HasSubstr("revoked")));
 }
+
+INSTANTIATE_TEST_SUITE_P(Either, SplitAtALink, testing::Values(Carrier::radio, Carrier::link));
 
 }  // namespace
 }  // namespace emberline

@@ -18,7 +18,7 @@ constexpr Duration tending_gap = 1s;
 }  // namespace
 
 Gateway::Gateway(const GatewayContext& context)
-    : host_(context), recent_(context.order), air_queue_(recent_), forks_(context.order, context.log) {
+    : host_(context), recent_(context.order), air_queue_(recent_) {
     host_.order.watch_messages([this](const Message& message) { keep(message); });
     // Making a rider uses up what it says, so the peers overhear the radio's.
     host_.health.watch_riders([this](ByteView rider) {
@@ -37,9 +37,9 @@ void Gateway::open(Instant now, StreamId id, const Session& session) {
         end(id, Ending::too_many);
         return;
     }
-    streams_[id] = std::make_unique<Stream>(Stream{session, Flow{now}, LiveSync{host_.order, recent_},
-                                                   NoticeSync{host_.notices, now},
-                                                   LogSync{host_.order, host_.log, *radio_, session.peer}});
+    streams_[id] = std::make_unique<Stream>(
+        Stream{session, Flow{now}, LiveSync{host_.order, recent_}, NoticeSync{host_.notices, now},
+               LogSync{host_.order, host_.log, host_.forks, *radio_, session.peer}});
 }
 
 void Gateway::close(StreamId id) {
@@ -79,7 +79,7 @@ bool Gateway::keep(const Message& message) {
 
 bool Gateway::step(Instant now) {
     follow_view();
-    forks_.follow_order(now, radio_->mesh_time(now));
+    host_.forks.follow_order(now, radio_->mesh_time(now));
     if (now >= tended_at_ + tending_gap) {
         tended_at_ = now;
         recent_.retire(now);
@@ -119,8 +119,8 @@ void Gateway::send_receipt(NodeId console, const TargetReceipt& receipt) {
 
 Report Gateway::report_for(Instant now, const Stream& stream) {
     const Membership& view = host_.order.membership();
-    Report report{host_.boot, Badge::bound_to(view.lineage), forks_.claim(now), host_.time.clock_name(),
-                  stream.clock.lead()};
+    Report report{host_.boot, Badge::bound_to(view.lineage), host_.forks.claim_to(now, stream.session.peer),
+                  host_.time.clock_name(), stream.clock.lead()};
     for (const NodeId console : view.source_indexes) {
         const std::optional<float> distance = radio_->distance_to(console);
         const Stream* const next = distance && distance == distance_to(console) ? way_to(console) : nullptr;
@@ -140,7 +140,7 @@ Report Gateway::report_for(Instant now, const Stream& stream) {
 std::optional<Packet> Gateway::compose(Instant now, Stream& stream) {
     Packet packet;
     const std::size_t room = stream.flow.room();
-    const bool is_heeded = stream.boot && !forks_.shuns(stream.session.peer);
+    const bool is_heeded = stream.boot && !host_.forks.shuns(stream.session.peer);
     if (is_heeded && room > 0) {
         const auto is_fetching = [](const auto& other) { return other->log.is_fetching(); };
         stream.live.write_messages(packet, room);
@@ -198,16 +198,12 @@ std::vector<LinkStatus> Gateway::links() const {
     return links;
 }
 
-void Gateway::add_peers(TransportStatus& status) const {
+Touch Gateway::touch() const {
+    Touch touch{.last_heard = last_heard_};
     for (const auto& stream : streams_ | std::views::values) {
-        status.neighbours += stream->boot ? 1 : 0;
+        touch.peers += stream->boot ? 1 : 0;
     }
-    status.last_heard = std::max(status.last_heard, last_heard_);
-    for (const NodeId peer : forks_.shunned()) {
-        if (std::ranges::count(status.shunned, peer) == 0) {
-            status.shunned.push_back(peer);
-        }
-    }
+    return touch;
 }
 
 }  // namespace emberline::ip

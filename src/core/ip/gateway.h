@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "core/health/health.h"
+#include "core/health/touch.h"
 #include "core/ip/air_queue.h"
 #include "core/ip/greeting.h"
 #include "core/ip/packet.h"
@@ -19,6 +20,7 @@ struct GatewayContext {
     Order& order;
     LogFeed& log;
     NoticeFeed& notices;
+    ForkWatch& forks;
     KeyFeed& keys;
     Timekeeper& time;
     Health& health;
@@ -46,8 +48,7 @@ public:
     [[nodiscard]] std::optional<Instant> next_deadline() const { return deadline_; }
 
     [[nodiscard]] std::vector<LinkStatus> links() const;
-    // Counts its peers in with the radio's neighbours.
-    void add_peers(TransportStatus& status) const;
+    [[nodiscard]] Touch touch() const;
 
     [[nodiscard]] std::optional<float> distance_to(NodeId console) const override;
     void send_receipt(NodeId console, const TargetReceipt& receipt) override;
@@ -57,7 +58,7 @@ private:
 
     // These are in gateway_hearing.cpp.
     void follow_time(Instant now, Stamp theirs);
-    void hear_report(Instant now, Stream& stream, const Packet& packet);
+    void hear_report(Instant now, Stream& stream, const Origin& origin, const Packet& packet);
     void hear_messages(Instant now, const Packet& packet);
     void hear_receipts(Instant now, const Packet& packet);
     void hear_riders(Instant now, const Stream& stream, const Packet& packet);
@@ -75,7 +76,6 @@ private:
     Transport* radio_ = nullptr;
     RecentMessages recent_;
     AirQueue air_queue_;
-    ForkWatch forks_;
     std::map<StreamId, std::unique_ptr<Stream>> streams_;
     std::deque<std::pair<Instant, TargetReceipt>> passed_on_;  // lately, so that none circles
     StreamEffects effects_;

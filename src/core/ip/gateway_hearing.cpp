@@ -32,8 +32,16 @@ void Gateway::hear(Instant now, StreamId id, ByteView bytes) {
     }
     last_heard_ = now;
     follow_time(now, packet->time);
-    hear_report(now, stream, *packet);
-    if (forks_.shuns(stream.session.peer)) {
+    if (packet->report) {
+        stream.boot = packet->report->boot;
+        stream.badge = packet->report->badge;
+    }
+    const Origin origin{stream.session.peer, stream.boot.value_or(BootId{}),
+                        packet->time,        packet->view,
+                        packet->key,         stream.badge};
+    host_.forks.hear_label(now, origin);
+    hear_report(now, stream, origin, *packet);
+    if (host_.forks.shuns(stream.session.peer)) {
         stream.ways.forget();
         stream.log.stop_fetching();
         stream.live.on_view_change();
@@ -44,7 +52,7 @@ void Gateway::hear(Instant now, StreamId id, ByteView bytes) {
     follow_view();
     hear_messages(now, *packet);
     stream.live.hear(now, *packet, stream.flow);
-    stream.notices.hear(now, *packet, stream.flow);
+    stream.notices.hear(now, *packet, stream.flow, host_.forks.vouches_for(origin));
     stream.log.hear(now, *packet, stream.flow);
     stream.ways.hear(*packet);
     hear_receipts(now, *packet);
@@ -70,21 +78,17 @@ void Gateway::follow_time(Instant now, Stamp theirs) {
     host_.time.observe(now, radio_->mesh_time(now));
 }
 
-void Gateway::hear_report(Instant now, Stream& stream, const Packet& packet) {
+void Gateway::hear_report(Instant now, Stream& stream, const Origin& origin, const Packet& packet) {
     if (!packet.report) {
         return;
     }
-    const Report& report = *packet.report;
-    const Origin origin{stream.session.peer, report.boot, packet.time, packet.view, packet.key, report.badge};
-    stream.boot = report.boot;
-    forks_.hear_label(now, origin);
-    forks_.hear_claim(now, origin, report.claim);
+    host_.forks.hear_claim(now, origin, packet.report->claim);
 
     const Stamp mesh_time = radio_->mesh_time(now);
     host_.time.note_peer();
     stream.clock.hear(now, mesh_time, host_.time.clock_name(), packet);
     if (const std::optional<ClockBridge> bridge = stream.clock.bridge(now);
-        bridge && !stream.session.has_dialled && !forks_.shuns(origin.node)) {
+        bridge && !stream.session.has_dialled && !host_.forks.shuns(origin.node)) {
         host_.time.bridges().offer(mesh_time, host_.config.id, origin.node, *bridge);
     }
 }

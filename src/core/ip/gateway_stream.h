@@ -20,6 +20,7 @@ struct Gateway::Stream {
     LinkWays ways;
 
     std::optional<BootId> boot;  // the peer's, once it has spoken
+    std::optional<Badge> badge;  // likewise; a report comes with each change
     std::vector<Bytes> riders;   // that wait to go
     Instant said_at = Instant::min();
     Instant report_due = Instant::min();

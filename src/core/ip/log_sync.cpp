@@ -18,11 +18,11 @@ constexpr Duration fetch_gap = 2s;
 }  // namespace
 
 void LogSync::hear(Instant now, const Packet& packet, const Flow& flow) {
-    is_apart_ = are_of_two_histories(packet.view, order_.membership().number);
     their_tip_ = packet.report ? packet.report->claim.tip.index : their_tip_;
     owes_checkpoint_ = owes_checkpoint_ || packet.wants_checkpoint;
     owed_ = packet.want ? packet.want : owed_;
-    if (ProxyFetcher* const errands = packet.want && !is_apart_ ? radio_.errands(now) : nullptr) {
+    if (ProxyFetcher* const errands =
+            packet.want && !forks_.is_apart(peer_) ? radio_.errands(now) : nullptr) {
         errands->hear_peer(now, peer_, packet.want.value());
     }
     take_entries(now, packet);
@@ -91,7 +91,7 @@ void LogSync::write(Instant now, Packet& packet, const Flow& flow, bool may_fetc
     if (std::exchange(owes_checkpoint_, false) && radio_.may_give_checkpoint(now)) {
         packet.checkpoint = order_.checkpoint(false);
     }
-    if (may_fetch && !is_fetching() && !is_apart_ && now >= fetches_from_) {
+    if (may_fetch && !is_fetching() && !forks_.is_apart(peer_) && now >= fetches_from_) {
         ask(now, packet);
     }
     serve(now, packet, flow.refill_room());

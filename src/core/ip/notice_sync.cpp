@@ -15,7 +15,7 @@ constexpr Backoff inventory_gap{.first = 1s, .longest = 16s};
 
 }  // namespace
 
-void NoticeSync::hear(Instant now, const Packet& packet, const Flow& flow) {
+void NoticeSync::hear(Instant now, const Packet& packet, const Flow& flow, bool is_vouched) {
     if (packet.inventory) {
         theirs_.emplace(packet.inventory->begin(), packet.inventory->end());
         offered_.reset();
@@ -24,7 +24,9 @@ void NoticeSync::hear(Instant now, const Packet& packet, const Flow& flow) {
         if (theirs_ && theirs_->size() < 2 * inventory_max) {
             theirs_->insert(fingerprint(notice));
         }
-        feed_.hear_notice(now, notice);
+        if (may_take(notice, is_vouched)) {
+            feed_.hear_notice(now, notice);
+        }
     }
     if (packet.digest == digest()) {
         agreed_at_ = now;

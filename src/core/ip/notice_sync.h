@@ -15,7 +15,7 @@ public:
 
     // A notice of the new view may have come too early, and been refused.
     void on_view_change() { owes_inventory_ = true; }
-    void hear(Instant now, const Packet& packet, const Flow& flow);
+    void hear(Instant now, const Packet& packet, const Flow& flow, bool is_vouched);
     void write(Packet& packet, std::size_t room);
     [[nodiscard]] std::uint32_t digest() const {
         return static_cast<std::uint32_t>(feed_.gossip_store().digest());

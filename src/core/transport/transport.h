@@ -27,6 +27,11 @@ public:
     virtual void hear_receipt(const TargetReceipt& /*receipt*/) {}
 };
 
+// `is_vouched`: its sender is shown to be of this node's history, as ForkWatch::vouches_for() tells.
+[[nodiscard]] inline bool may_take(const Notice& notice, bool is_vouched) {
+    return is_vouched || notice.key.topic == Topic::view;
+}
+
 // What the node above the transport tells its neighbours. It rides on every hello, and the transport does not
 // read it. This one has nothing to tell.
 class HelloFeed {
@@ -58,6 +63,7 @@ public:
     virtual void send_receipt(NodeId console, const TargetReceipt& receipt) = 0;
 };
 
+class ForkWatch;
 class PlanningHost;
 class ProxyFetcher;
 
@@ -70,6 +76,7 @@ struct TransportContext {
     OrderFeed& order;
     LogFeed& log;
     NoticeFeed& notices;
+    ForkWatch& forks;
     // A transport may leave one small record for its next boot. It is a hint: it may be lost, or old.
     ByteView kept{};  // valid only while the transport is being made
     std::function<void(Bytes)> keep = [](const Bytes&) {};
@@ -100,7 +107,7 @@ struct TransportStatus {
     std::optional<Duration> lateness;       // of the neighbours' frames lately, on the node's clock
     bool forwarder = false;
     std::vector<NodeId> late;     // neighbours whose frames keep missing their slots
-    std::vector<NodeId> shunned;  // neighbours with another history
+    std::vector<NodeId> shunned;  // neighbours and linked peers with another history
     std::optional<PlanSummary> plan;
     Duration stretch{};  // as OrderFeed::stretch()
 };

@@ -16,8 +16,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::array<double, trait_names.size()> trait_odds{0.03, 0.06, 0.2,  0.12, 0.08, 0.25, 0.4,
-                                                            0.15, 0.25, 0.05, 0.1,  0.25, 0.2,  0.1};
+constexpr std::array<double, trait_names.size()> trait_odds{0.03, 0.06, 0.2, 0.12, 0.08, 0.25, 0.4, 0.15,
+                                                            0.25, 0.05, 0.1, 0.25, 0.2,  0.1,  0};
 // Links change the whole run, so the seeds of known bugs, which are all below this, draw none.
 constexpr std::uint64_t first_linked_seed = 1'000'000'000;
 constexpr std::uint64_t first_planned_seed = 2'000'000'000;  // likewise

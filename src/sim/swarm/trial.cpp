@@ -4,6 +4,7 @@
 
 #include "sim/progress.h"
 #include "sim/swarm/clients.h"
+#include "sim/swarm/copied_field.h"
 #include "sim/swarm/draw.h"
 #include "sim/swarm/go_on.h"
 #include "sim/swarm/rival_plans.h"
@@ -298,7 +299,11 @@ private:
 TrialResult run_trial(std::uint64_t seed, const TrialOptions& options) {
     TrialResult result;
     try {
-        Trial{seed, options, result}.run();
+        if (options.traits && options.traits->has(Trait::copied_field)) {
+            run_copied_field(seed, options, result);
+        } else {
+            Trial{seed, options, result}.run();
+        }
     } catch (const std::exception& broken) {
         // The last look at a mesh that has broken can break again.
         result.failure = result.failure.value_or(broken.what());

@@ -50,6 +50,26 @@ bool take_mark(BitReader& in, std::uint64_t mark) {
     return is_there;
 }
 
+// They follow the founding, under its mark again. A mark of their own would change the bytes of long lists.
+void write_sittings(BitWriter& out, const std::vector<Sitting>& sittings) {
+    if (!sittings.empty()) {
+        out.number(founding_follows);
+        out.number(sittings.size());
+    }
+    for (const Sitting& sitting : sittings) {
+        write(out, sitting.since);
+        out.bits(static_cast<std::uint64_t>(sitting.name), sitting_name_bits);
+    }
+}
+
+void read_sittings(BitReader& in, std::vector<Sitting>& sittings) {
+    sittings.resize(take_mark(in, founding_follows) ? in.number_up_to(sittings_max) : 0);
+    for (Sitting& sitting : sittings) {
+        read(in, sitting.since);
+        sitting.name = static_cast<SittingName>(in.bits(sitting_name_bits));
+    }
+}
+
 void write_ends(BitWriter& out, const std::vector<Stamp>& ends) {
     if (!ends.empty()) {
         out.number(ends_follow);
@@ -186,10 +206,11 @@ void read(BitReader& in, Resumption& resumption) {
 void write(BitWriter& out, const View& view) {
     out.bits(view.name, name_bits);
     write_all(out, view.number, view.start);
-    if (view.founding != 0) {
+    if (view.founding != 0 || !view.sittings.empty()) {
         out.number(founding_follows);
         out.bits(view.founding, name_bits);
     }
+    write_sittings(out, view.sittings);
     if (!view.resumptions.empty()) {
         out.number(goes_on_mark);
         write(out, view.resumptions);
@@ -204,6 +225,7 @@ void read(BitReader& in, View& view) {
     view.name = static_cast<std::uint32_t>(in.bits(name_bits));
     read_all(in, view.number, view.start);
     view.founding = take_mark(in, founding_follows) ? static_cast<std::uint32_t>(in.bits(name_bits)) : 0;
+    read_sittings(in, view.sittings);
     view.resumptions.clear();
     if (take_mark(in, goes_on_mark)) {
         read(in, view.resumptions, resumptions_max);

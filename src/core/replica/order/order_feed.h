@@ -100,6 +100,8 @@ public:
     // Forgets the history that it has followed, as if the disk were empty. False if it has delivered any of
     // that, or takes part in it.
     virtual bool start_over(Instant now) = 0;
+    // Only while it yields does it adopt a later view that has parted from its own sitting.
+    virtual void set_yielding(bool /*yields*/) {}
 };
 
 }  // namespace emberline

@@ -106,6 +106,7 @@ public:
     std::vector<SkippedMessage> adopt(const Checkpoint& checkpoint);
     // Forgets its history, of which the log has delivered nothing.
     void start_over(const View& founding_view);
+    void set_yielding(bool yields) { yields_ = yields; }  // as in OrderFeed
 
 private:
     struct SourceProof {
@@ -132,6 +133,7 @@ private:
     [[nodiscard]] bool is_ahead(const Checkpoint& checkpoint) const;
     void order_up_to(Tally stable);
     [[nodiscard]] std::vector<SkippedMessage> ordered_in(const CommittedState& theirs) const;
+    [[nodiscard]] bool has_parted_from(const View& theirs) const;
     void forget_history();
     void start_over_at(const Checkpoint& checkpoint);
     void jump_to(const Checkpoint& checkpoint);
@@ -157,6 +159,7 @@ private:
     Stamp last_ordered_ = 0;
     std::uint64_t backlog_ = 0;
     bool forked_ = false;
+    bool yields_ = false;
     bool has_seen_other_history_ = false;  // which does not keep it from following its own
 };
 

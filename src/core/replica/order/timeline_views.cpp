@@ -42,7 +42,8 @@ void Timeline::start_view(SourceSet source_indexes_new) {
     membership_ = {.number = newest.number,
                    .start = newest.start.through,
                    .source_indexes_changed = newest.source_indexes_changed,
-                   .lineage = newest.lineage()};
+                   .lineage = newest.lineage(),
+                   .sittings = newest.sittings};
     for (const Member& voter : std::span{newest.voters}.first(std::min(newest.voters.size(), voters_max))) {
         membership_.voter_indexes.push_back(voter.node);
         membership_.voter_boots.push_back(voter.boot);
@@ -241,6 +242,13 @@ bool Timeline::is_of_other_history(const Checkpoint& checkpoint) const {
            (may_differ || watermarks_.commit_point.messages > theirs.commit_point.tally.messages);
 }
 
+// That view is later, and does not come from this one. An order to go on says itself which views lead to it.
+bool Timeline::has_parted_from(const View& theirs) const {
+    return theirs.number > view().number && !are_of_two_histories(theirs.number, view().number) &&
+           are_two_sittings(sitting_at(theirs.sittings, view().number),
+                            sitting_at(view().sittings, view().number));
+}
+
 void Timeline::forget_history() {
     log_.start_over();
     pool_.discard_through(stamp_max);
@@ -268,12 +276,15 @@ std::vector<SkippedMessage> Timeline::adopt(const Checkpoint& checkpoint) {
     const Tally commit_point = checkpoint.committed_state.commit_point.tally;
     const auto knows = [&](const View& ours) { return theirs.number == ours.number; };
     if (log_.is_provisional() && theirs.number > view().number &&
-        (forked_ || is_of_other_history(checkpoint))) {
+        (forked_ || is_of_other_history(checkpoint) || has_parted_from(theirs))) {
         start_over_at(checkpoint);
         return {};
     }
     if (forked_ || (knows(view()) && theirs.name != view().name) ||
         (knows(committed_state_.view) && theirs.name != committed_state_.view.name)) {
+        return {};
+    }
+    if (has_parted_from(theirs) && !yields_) {
         return {};
     }
     if (is_of_other_history(checkpoint)) {

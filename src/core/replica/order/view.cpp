@@ -4,6 +4,7 @@
 
 #include <limits>
 #include <numeric>
+#include <utility>
 
 #include "core/base/require.h"
 #include "core/replica/order/codec.h"
@@ -74,6 +75,19 @@ bool has_fitting_ends(const View& view, const Decision& decision) {
         }
     }
     return std::ranges::max(decision.ends) == decision.length;
+}
+
+void record_sitting(View& next, const View& ended) {
+    const auto has_left = [&](const Member& voter) { return std::ranges::count(next.voters, voter) == 0; };
+    if (std::cmp_less(std::ranges::count_if(ended.voters, has_left), ended.majority())) {
+        return;
+    }
+    if (next.sittings.size() == sittings_max) {
+        next.sittings.erase(next.sittings.begin());
+    }
+    constexpr std::uint32_t reserved = static_cast<std::uint32_t>(SittingName::first) + 1;
+    constexpr std::uint32_t names = (1U << sitting_name_bits) - reserved;
+    next.sittings.push_back({next.number, static_cast<SittingName>(reserved + next.name % names)});
 }
 
 }  // namespace
@@ -161,6 +175,7 @@ std::optional<View> next_view(const View& view, const Decision& decision) {
         !change_voters(next, decision.change)) {
         return std::nullopt;
     }
+    record_sitting(next, view);
     return next;
 }
 

@@ -73,6 +73,7 @@ struct View {
     std::vector<Resumption> resumptions;  // oldest first; each is added when its view is reached
     // The name of the first view that was decided. 0 before that, and in a mesh founded before disk format 4.
     std::uint32_t founding = 0;
+    std::vector<Sitting> sittings;  // oldest first; none that began before disk format 5
 
     [[nodiscard]] bool has_source(std::size_t source_index) const {
         return source_index < sources.size() && sources[source_index].member.node != no_node;

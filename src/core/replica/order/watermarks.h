@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "core/base/lineage.h"
+#include "core/base/sitting.h"
 #include "core/base/types.h"
 
 namespace emberline {
@@ -53,6 +54,7 @@ struct Membership {
     SourceSet source_indexes_changed = 0;  // those that lost or gained a source at `start`
     std::vector<BootId> voter_boots;       // by voter index
     Lineage lineage;
+    std::vector<Sitting> sittings;
 
     [[nodiscard]] std::optional<SourceIndex> source_index_of(NodeId node) const {
         return place_in<SourceIndex>(source_indexes, node);

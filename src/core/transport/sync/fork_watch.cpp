@@ -19,7 +19,7 @@ constexpr Duration meeting_time = 10s;
 constexpr unsigned index_order = 12;
 constexpr unsigned seconds_order = 6;
 constexpr unsigned founding_bits = 8;
-constexpr unsigned tip_hash_bits = hash_bits - founding_bits;
+constexpr unsigned tip_hash_bits = hash_bits - founding_bits - sitting_name_bits;
 
 void write_position(BitWriter& out, LogPosition position, unsigned width) {
     out.number(position.index, index_order);
@@ -30,6 +30,10 @@ LogPosition read_position(BitReader& in, unsigned width) {
     return {in.number(index_order), in.bits(width)};
 }
 
+bool shares_through(LogIndex end, bool is_shared, LogPosition position) {
+    return is_shared && position.index >= end;
+}
+
 }  // namespace
 
 // The first move may be to an old commit point, from a neighbour's disk. One that passes the time of that
@@ -37,6 +41,7 @@ LogPosition read_position(BitReader& in, unsigned width) {
 void ForkWatch::follow_order(Instant now, Stamp mesh_time) {
     started_ = started_.value_or(now);
     const Membership& view = order_.membership();
+    set_yielding(yields_ && view.number == present_.view && !order_works(now));
     former_ = view.number == present_.view ? former_ : present_;
     present_ = {view.number, view.lineage, order_.watermarks().commit_point.messages, log_.doubts()};
     const Stamp commit_point = order_.watermarks().commit_point.through;
@@ -86,13 +91,25 @@ bool ForkWatch::has_lost_every_stray(Instant now) const {
     return !has_stray_near() && now - started_.value_or(now) > stray_memory;
 }
 
+void ForkWatch::set_yielding(bool yields) {
+    if (std::exchange(yields_, yields) != yields) {
+        order_.set_yielding(yields);
+        has_news_ = true;
+    }
+}
+
+ForkWatch::Peer ForkWatch::peer(NodeId node) const {
+    const auto found = peers_.find(node);
+    return found == peers_.end() ? Peer{} : found->second;
+}
+
 ForkWatch::Stray ForkWatch::known(NodeId node) const {
     const auto found = strays_.find(node);
     return found == strays_.end() ? Stray{} : found->second;
 }
 
 void ForkWatch::update(Instant now, NodeId node, Stray stray) {
-    if (!stray.has_other_founding && !stray.has_other_view && !stray.differs_at) {
+    if (!stray.has_other_founding && !stray.has_other_sitting && !stray.has_other_view && !stray.differs_at) {
         strays_.erase(node);
         return;
     }
@@ -100,7 +117,7 @@ void ForkWatch::update(Instant now, NodeId node, Stray stray) {
     stray.heard = now;
     stray.near_since = stray.near_since.value_or(now);
     strays_.insert_or_assign(node, stray);
-    kin_.erase(node);
+    peers_[node] = {.view = peer(node).view};
 }
 
 bool ForkWatch::shares_view(const Origin& origin) const {
@@ -111,8 +128,19 @@ bool ForkWatch::shares_view(const Origin& origin) const {
     if (origin.badge) {
         return origin.badge->is_of(view.lineage);
     }
-    const auto kin = kin_.find(origin.node);
-    return kin != kin_.end() && kin->second == origin.boot;
+    return peer(origin.node).of_view == origin.boot;
+}
+
+// A node in view 0 has no history yet. Word of a split, and keys, must cross an order to go on.
+bool ForkWatch::vouches_for(const Origin& origin) const {
+    const Peer sender = peer(origin.node);
+    return !shuns(origin.node) &&
+           (sender.of_view == origin.boot || sender.of_sitting == origin.boot || origin.view == 0 ||
+            are_of_two_histories(origin.view, order_.membership().number));
+}
+
+bool ForkWatch::is_apart(NodeId node) const {
+    return are_of_two_histories(peer(node).view, order_.membership().number);
 }
 
 bool ForkWatch::leads_here(const Origin& origin, std::uint64_t committed_messages) const {
@@ -125,9 +153,10 @@ void ForkWatch::hear_label(Instant now, const Origin& origin) {
     const Membership& view = order_.membership();
     Stray stray = known(origin.node);
     if (origin.badge && shares_view(origin)) {
-        kin_.insert_or_assign(origin.node, origin.boot);
+        peers_[origin.node].of_view = origin.boot;
         // One byte of the view's name does not outweigh what more have shown.
         stray.has_other_view = stray.has_other_view && !origin.badge->is_bound();
+        stray.has_other_sitting = stray.has_other_sitting && !origin.badge->is_bound();
         stray.has_other_founding = false;
     } else if (origin.badge && origin.view == view.number) {
         stray.has_other_view = true;
@@ -144,6 +173,27 @@ Match ForkWatch::compare(LogPosition theirs) {
         return Match::unknown;
     }
     return *ours == theirs.hash ? Match::same : Match::different;
+}
+
+// Only the later view knows both sittings, so the earlier learns of a difference from its objection.
+void ForkWatch::compare_sittings(const Origin& origin, const Claim& claim, Stray& stray) {
+    const Membership& view = order_.membership();
+    const SittingName ours = sitting_at(view.sittings, origin.view);
+    const bool is_same = claim.sitting == ours && ours != SittingName::unknown;
+    if (is_same && view.number > 0) {
+        peers_[origin.node].of_sitting = origin.boot;
+    }
+    const auto differs = [&](ViewNumber at, SittingName sitting) {
+        return at <= view.number && are_two_sittings(sitting, sitting_at(view.sittings, at));
+    };
+    const bool is_moot = is_same || yields_ || claim.sitting == SittingName::unknown || shares_view(origin);
+    if (!is_moot && (differs(origin.view, claim.sitting) ||
+                     (claim.objection && differs(claim.objection->view, claim.objection->sitting)))) {
+        stray.has_other_sitting = true;
+        stray.boot = origin.boot;
+    } else if (is_moot || (origin.boot != stray.boot && !claim.objection)) {
+        stray.has_other_sitting = false;
+    }
 }
 
 void ForkWatch::compare_logs(Instant now, const Origin& origin, const Claim& claim, Stray& stray) {
@@ -170,8 +220,15 @@ void ForkWatch::compare_logs(Instant now, const Origin& origin, const Claim& cla
          (is_behind ? tips == Match::same : (tips == Match::same || has_answered) && !order_works(now)))) {
         stray.has_other_view = false;
     }
+    const LogIndex end = log_.tip().index;
+    const bool leads_there =
+        shares_through(end, tips == Match::same, claim.tip) || shares_through(end, has_answered, disputed);
+    if (stray.has_other_sitting && origin.view > order_.membership().number && !stray.has_other_founding &&
+        leads_there && claim.objection && claim.objection->works_for > Duration{} && !order_works(now)) {
+        set_yielding(true);
+    }
     if (dispute == Match::same && is_behind) {
-        owed_answer_ = disputed;
+        owed_answers_[origin.node] = disputed;
     }
     // Halted voters do not vote, so an order that needs them cannot work first. With the other side gone,
     // they are as if they had never met it.
@@ -182,49 +239,65 @@ void ForkWatch::compare_logs(Instant now, const Origin& origin, const Claim& cla
 
 void ForkWatch::hear_claim(Instant now, const Origin& origin, const Claim& claim) {
     Stray stray = known(origin.node);
+    peers_[origin.node].view = origin.view;
     stray.has_other_founding = are_two_foundings(claim.founding, order_.membership().lineage.founding);
     // An order to go on says itself which side is the mesh, and whose logs lead there.
-    const bool is_apart = are_of_two_histories(origin.view, order_.membership().number);
-    if (is_apart) {
+    if (is_apart(origin.node)) {
         stray.differs_at.reset();
-        stray.has_other_view = false;
+        stray.has_other_view = stray.has_other_sitting = false;
     } else {
         compare_logs(now, origin, claim, stray);
+        compare_sittings(origin, claim, stray);
     }
     const Duration theirs_works_for = claim.objection.value_or(Objection{}).works_for;
     // After an order to go on, even one unit's order works, so that shows no majority of this node's voters.
-    const bool has_gone_on_apart = is_apart && are_of_two_histories(origin.view, 0);
+    const bool has_gone_on_apart = is_apart(origin.node) && are_of_two_histories(origin.view, 0);
     stray.prevails_until = now + (has_gone_on_apart ? Duration{} : theirs_works_for);
     update(now, origin.node, stray);
     if (shuns(origin.node) && theirs_works_for > Duration{} && !order_works(now) && order_.start_over(now)) {
         strays_.clear();
-        kin_.clear();
+        peers_.clear();
         first_moved_.reset();
         has_news_ = true;
     }
 }
 
-std::optional<LogPosition> ForkWatch::next_objection() {
-    if (const auto answer = std::exchange(owed_answer_, {}); answer && compare(*answer) == Match::same) {
-        return answer;
+std::optional<LogPosition> ForkWatch::objection_to(NodeId node) {
+    if (const auto answer = owed_answers_.extract(node); answer && compare(answer.mapped()) == Match::same) {
+        return answer.mapped();
     }
-    const std::vector<NodeId> near = shunned();
-    if (near.empty()) {
+    const Stray stray = known(node);
+    if (!stray.near_since) {
         return std::nullopt;
     }
-    const auto next = std::ranges::upper_bound(near, objected_to_);
-    objected_to_ = next == near.end() ? near.front() : *next;
-    const std::optional<LogIndex> index = strays_.at(objected_to_).differs_at;
+    const std::optional<LogIndex> index = stray.differs_at;
     const std::optional<LogHash> hash = index ? log_.hash_at(*index) : std::nullopt;
     return index && hash ? LogPosition{*index, *hash} : log_.tip();
 }
 
-// A node that has leapt has the mesh's tip whatever lies before its gap, so it shows what is in dispute.
 ForkWatch::Claim ForkWatch::claim(Instant now) {
+    if (!owed_answers_.empty()) {
+        const Claim answer = claim_to(now, owed_answers_.begin()->first);
+        owed_answers_.clear();  // the others will object again
+        return answer;
+    }
+    if (const std::vector<NodeId> near = shunned(); !near.empty()) {
+        const auto next = std::ranges::upper_bound(near, objected_to_);
+        objected_to_ = next == near.end() ? near.front() : *next;
+    }
+    return claim_to(now, objected_to_);
+}
+
+// A node that has leapt has the mesh's tip whatever lies before its gap, so it shows what is in dispute.
+ForkWatch::Claim ForkWatch::claim_to(Instant now, NodeId node) {
+    const Membership& view = order_.membership();
     Claim claim{.tip = log_.contradicted().value_or(log_.tip()),
-                .founding = order_.membership().lineage.founding};
-    if (const std::optional<LogPosition> position = next_objection()) {
-        claim.objection = {*position, log_.is_halted() ? Duration{} : works_for(now)};
+                .founding = view.lineage.founding,
+                .sitting = yields_ ? SittingName::unknown : sitting_at(view.sittings, view.number)};
+    if (const std::optional<LogPosition> position = objection_to(node)) {
+        const ViewNumber earlier = std::min(peer(node).view, view.number);
+        claim.objection = {*position, log_.is_halted() ? Duration{} : works_for(now), earlier,
+                           sitting_at(view.sittings, earlier)};
     }
     return claim;
 }
@@ -242,20 +315,26 @@ std::vector<NodeId> ForkWatch::shunned() const {
 void write_claim(BitWriter& out, const ForkWatch::Claim& claim) {
     write_position(out, claim.tip, tip_hash_bits);
     out.bits(claim.founding, founding_bits);
+    out.bits(static_cast<std::uint64_t>(claim.sitting), sitting_name_bits);
     out.flag(claim.objection.has_value());
     if (claim.objection) {
         write_position(out, claim.objection->position, hash_bits);
         out.number(claim.objection->works_for / 1s, seconds_order);
+        out.number(claim.objection->view);
+        out.bits(static_cast<std::uint64_t>(claim.objection->sitting), sitting_name_bits);
     }
 }
 
 ForkWatch::Claim read_claim(BitReader& in) {
     ForkWatch::Claim claim{read_position(in, tip_hash_bits)};
     claim.founding = static_cast<std::uint8_t>(in.bits(founding_bits));
+    claim.sitting = static_cast<SittingName>(in.bits(sitting_name_bits));
     if (in.flag()) {
         claim.objection =
             ForkWatch::Objection{read_position(in, hash_bits),
-                                 std::chrono::seconds{in.number_up_to(standstill_min / 1s, seconds_order)}};
+                                 std::chrono::seconds{in.number_up_to(standstill_min / 1s, seconds_order)},
+                                 static_cast<ViewNumber>(in.number_up_to(~ViewNumber{0})),
+                                 static_cast<SittingName>(in.bits(sitting_name_bits))};
     }
     return claim;
 }

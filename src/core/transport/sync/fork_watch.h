@@ -11,25 +11,30 @@
 
 namespace emberline {
 
-// Tells which neighbours are shown to share this node's view, and finds those that hold this mesh's key and
-// another history, as a unit left from a drill does. These are shunned: nothing is taken from them but the
-// time and their slots, until something shows that the difference is gone.
+// A node's one table of its peers' histories, whether radio or link brings their words. It tells which are
+// shown to share this node's, and finds those that hold this mesh's key and another, as a unit left from a
+// drill does. These are shunned: nothing is taken from them but the time and their slots, until something
+// shows that the difference is gone.
 //
 // Which side is the mesh shows in whose order works without the other. A node gives way only if its own order
-// stands and the other's works. It then halts, or starts over if it has delivered nothing.
+// stands and the other's works. It then halts, or starts over if it has delivered nothing. If its log leads
+// into the other's, and its view is the earlier, it yields: it follows the other as if it had merely lagged.
 class ForkWatch {
 public:
     // A shorter log cannot see that it differs from a longer one, so a node that shuns says why. One that is
     // shunned for nothing answers with the same position.
     struct Objection {
-        LogPosition position;  // in its own log
-        Duration works_for{};  // how much longer its order counts as working, if it moves no more
+        LogPosition position;   // in its own log
+        Duration works_for{};   // how much longer its order counts as working, if it moves no more
+        ViewNumber view = 0;    // the stray's, or its own if that is earlier
+        SittingName sitting{};  // of its own history, in that view
     };
     // What a hello says of its sender's history.
     struct Claim {
-        LogPosition tip;  // without the top byte of its hash, once read
+        LogPosition tip;  // without the top three bytes of its hash, once read
         std::optional<Objection> objection;
         std::uint8_t founding = 0;  // as in a lineage
+        SittingName sitting{};      // unknown while it yields
     };
 
     ForkWatch(OrderFeed& order, LogFeed& log)
@@ -40,7 +45,9 @@ public:
     // Its badge must be one that the tag vouches for.
     void hear_label(Instant now, const Origin& origin);
     void hear_claim(Instant now, const Origin& origin, const Claim& claim);
+    // For all to hear, so the strays take turns.
     [[nodiscard]] Claim claim(Instant now);
+    [[nodiscard]] Claim claim_to(Instant now, NodeId node);
     // The next claim should not wait for the usual hello.
     [[nodiscard]] bool take_news() { return std::exchange(has_news_, false); }
 
@@ -48,16 +55,27 @@ public:
     [[nodiscard]] bool shares_view(const Origin& origin) const;
     // Its sender is in the view that this node has just left by a decision, and has not got further in it.
     [[nodiscard]] bool leads_here(const Origin& origin, std::uint64_t committed_messages) const;
+    // Whether its sender's notices may be taken. A decision may in any case, since it names the view it ends.
+    [[nodiscard]] bool vouches_for(const Origin& origin) const;
+    // By its last claim, an order to go on lies between the two.
+    [[nodiscard]] bool is_apart(NodeId node) const;
     [[nodiscard]] bool shuns(NodeId node) const { return strays_.contains(node); }
     // Those that were heard lately.
     [[nodiscard]] std::vector<NodeId> shunned() const;
 
 private:
+    struct Peer {
+        std::optional<BootId> of_view;     // the last boot that was seen in a view of this node's
+        std::optional<BootId> of_sitting;  // likewise
+        ViewNumber view = 0;               // of its last claim
+    };
+
     struct Stray {
         BootId boot{};  // the last in which it was seen to differ
         Instant heard;
         std::optional<Instant> near_since;  // nothing once it has long been silent
         bool has_other_founding = false;
+        bool has_other_sitting = false;
         bool has_other_view = false;
         std::optional<LogIndex> differs_at;
         std::optional<Instant> prevails_until;  // its order works, and would be reason to halt
@@ -75,26 +93,30 @@ private:
     [[nodiscard]] bool order_works(Instant now) const { return works_for(now) > Duration{}; }
     [[nodiscard]] bool has_stray_near() const;
     [[nodiscard]] bool has_lost_every_stray(Instant now) const;
+    [[nodiscard]] Peer peer(NodeId node) const;
     [[nodiscard]] Stray known(NodeId node) const;
     void update(Instant now, NodeId node, Stray stray);
     [[nodiscard]] Match compare(LogPosition theirs);
+    void compare_sittings(const Origin& origin, const Claim& claim, Stray& stray);
+    void set_yielding(bool yields);
     void compare_logs(Instant now, const Origin& origin, const Claim& claim, Stray& stray);
     void watch(Instant now, NodeId node, Stray& stray);
-    [[nodiscard]] std::optional<LogPosition> next_objection();
+    [[nodiscard]] std::optional<LogPosition> objection_to(NodeId node);
 
     OrderFeed& order_;
     LogFeed& log_;
     // Each has one place at most for a node of the mesh.
-    std::unordered_map<NodeId, BootId> kin_;
+    std::unordered_map<NodeId, Peer> peers_;
     std::map<NodeId, Stray> strays_;
     NodeId objected_to_{};  // last; the strays take turns
-    std::optional<LogPosition> owed_answer_;
+    std::map<NodeId, LogPosition> owed_answers_;
     Passage present_;
     Passage former_;
     Stamp commit_point_;
     std::optional<Instant> started_;
     std::optional<Instant> first_moved_;
     std::optional<Instant> worked_;
+    bool yields_ = false;
     bool has_news_ = false;
 };
 

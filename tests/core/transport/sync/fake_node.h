@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "core/base/bits.h"
+#include "core/transport/sync/fork_watch.h"
 #include "core/transport/transport.h"
 
 namespace emberline::testing {
@@ -24,7 +25,8 @@ public:
     explicit FakeNode(NodeId id) { config.id = id; }
 
     [[nodiscard]] TransportContext context(Instant now) {
-        return {config, BootId{1}, Seed{static_cast<std::uint64_t>(config.id)}, now, *this, *this, *this};
+        return {config, BootId{1}, Seed{static_cast<std::uint64_t>(config.id)}, now, *this, *this,
+                *this,  forks};
     }
     void advance_to(std::uint64_t messages) { known.commit_point.messages = messages; }
     [[nodiscard]] bool is_whole_through(LogIndex index) const { return tip().index == index && !first_gap(); }
@@ -47,6 +49,7 @@ public:
     std::vector<Message> heard;
     std::uint64_t waiting = 0;
     bool lacks = false;
+    ForkWatch forks{*this, *this};
 
     [[nodiscard]] const Membership& membership() const override { return view; }
     [[nodiscard]] const Watermarks& watermarks() const override { return known; }

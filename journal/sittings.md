@@ -1,0 +1,18 @@
+# Showing that a later view comes from ours
+
+**Problem.** Badges tell two views of one number apart. Nothing told whether a later view descends from ours, so a card that was forgotten after a drill could move the whole restored mesh into the drill's view. See `bugs/forgotten-card-stops-mesh.md`.
+
+Only the last option was built. The others were judged on paper.
+
+| option | outcome |
+| --- | --- |
+| a node whose order works adopts no later view from a stranger | An idle order counts as working for 100 s, so a truck that drives to new neighbours would wait that long. No help after a power cut. |
+| compare the sources that both views should share | Blind once the drill has restarted its console. |
+| carry the names of the last N views | A drill makes any number of views. |
+| carry the names of the last eight views that replaced most voters' boots | Chosen. A copied or restored card must boot, so one side of a fork begins such a sitting. It needs no clock and no wait. |
+
+The later view knows both sittings, and tells the earlier in its objection. A view can also be lost with no command lost. So the earlier node yields if its log leads into the other's, and only the other's order works.
+
+**Cost.** A whole checkpoint grows by about 3 bytes a sitting, and 30 at most. A hello pays with 16 bits of its tip's hash, which keeps 40. An objection grows by about 3 bytes. Notices from a new boot in another view wait for its hello, or until the views are level.
+
+**Left.** A drill with eight or more power cuts, or with `go-on`, is judged by logs alone, as before. If the forgotten card is on when the restored cards first boot, its view does descend from theirs. That cannot be told from old disks, so the mesh takes it.
