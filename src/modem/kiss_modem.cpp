@@ -52,11 +52,13 @@ public:
           line_(loop, place, baud_.value_or(baud_default)),
           settings_timer_(loop) {}
 
+    void use_count(const std::function<std::uint64_t()>& frames_opened) override { count_ = frames_opened; }
+
     void start(FrameHandler on_frame) override {
         on_frame_ = std::move(on_frame);
         line_.start(
             [this] {
-                has_heard_ = false;
+                counted_ = count_();
                 send_settings();
             },
             [this](ByteView bytes) { hear(bytes); });
@@ -98,7 +100,8 @@ private:
             line_.write(kiss_encode(command, std::array{static_cast<std::uint8_t>(value)}));
         };
         // Tuning may spoil a frame, so a modem that is at work is left alone.
-        if (!tuning_.empty() && !std::exchange(has_heard_, false) && WallClock::now() >= sends_until_) {
+        const std::uint64_t count = count_();
+        if (!tuning_.empty() && std::exchange(counted_, count) == count && WallClock::now() >= sends_until_) {
             line_.write(kiss_encode(KissCommand::set_hardware, tuning_));
         }
         // LoRa's key-up is its preamble, which follows any delay.
@@ -118,7 +121,7 @@ private:
     void hear(ByteView bytes) {
         const WallTime came = WallClock::now();
         decoder_.feed(bytes, [&](ByteView body) {
-            has_heard_ = true;
+            ++frames_heard_;
             if (body.size() > head_.size()) {
                 const ByteView frame = body.subspan(head_.size());
                 on_frame_(came - time_on_line(frame.size()) - time_on_air(frame.size()), frame);
@@ -126,8 +129,10 @@ private:
         });
     }
 
-    Bytes tuning_;            // empty if the modem keeps its own channel
-    bool has_heard_ = false;  // since the settings were last sent
+    Bytes tuning_;  // empty if the modem keeps its own channel
+    std::uint64_t frames_heard_ = 0;
+    std::function<std::uint64_t()> count_ = [this] { return frames_heard_; };
+    std::uint64_t counted_ = 0;  // when the settings were last sent
     WallTime sends_until_;
     unsigned bit_rate_;
     std::chrono::milliseconds key_up_;

@@ -27,6 +27,8 @@ public:
 
     // Comes before start(). Only a modem that adds something to a frame needs them.
     virtual void use_keys(const std::function<MeshKeys()>& /*keys*/) {}
+    // Likewise. It counts the frames that were this mesh's, for a modem that may be on the wrong channel.
+    virtual void use_count(const std::function<std::uint64_t()>& /*frames_opened*/) {}
     // Opens the modem, and does so again whenever it is lost.
     virtual void start(FrameHandler on_frame) = 0;
     // Why it is not open; empty while it is.

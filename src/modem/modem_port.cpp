@@ -35,6 +35,7 @@ public:
     void attach(RadioClient& client) override {
         client_ = &client;
         modem_->use_keys([this] { return client_->mesh_keys(); });
+        modem_->use_count([this] { return client_->frames_opened(); });
         modem_->start([this](WallTime started, ByteView frame) {
             run([&](Instant now) { client_->on_frame(now, {to_instant(started), signal_db, frame}); });
         });

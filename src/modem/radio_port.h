@@ -24,6 +24,8 @@ public:
     [[nodiscard]] virtual RadioSettings radio_settings() const = 0;
     // With which a modem authenticates what it adds to a frame. The first is in use.
     [[nodiscard]] virtual MeshKeys mesh_keys() const { return {}; }
+    // Those of its own mesh, so far.
+    [[nodiscard]] virtual std::uint64_t frames_opened() const { return 0; }
 };
 
 // What a mesh bears, on the node's clock. Frames are refused from 5.35 ms on.

@@ -178,6 +178,7 @@ private:
         try {
             ++openings_;
             outlet_.close();
+            adapter_ = adapter();
             renew(socket_);
             socket_.set_option(udp::socket::reuse_address{true});
             join_groups();
@@ -204,8 +205,11 @@ private:
             }
             log_unknown_names();
             const bool is_stale = !has_heard_ || WallClock::now() - opened_ >= membership_max;
-            is_stale&& std::ranges::any_of(hosts_.addresses(), &Address::is_multicast) ? open()
-                                                                                       : keep_watch();
+            const bool has_group = std::ranges::any_of(hosts_.addresses(), &Address::is_multicast);
+            if ((is_stale && has_group) || adapter() != adapter_) {
+                return open();
+            }
+            keep_watch();
         });
     }
 
@@ -217,14 +221,18 @@ private:
         }
     }
 
+    // The kernel's number for it, which changes when it is reset. 0 if there is none.
+    [[nodiscard]] int adapter() const {
+        return interface_.empty() ? 0 : static_cast<int>(if_nametoindex(interface_.c_str()));
+    }
+
     void join_groups() {
-        const int index = interface_.empty() ? 0 : static_cast<int>(if_nametoindex(interface_.c_str()));
-        check(interface_.empty() || index != 0);
+        check(interface_.empty() || adapter_ != 0);
         const int hears_other_groups = 0;  // that other programs here have joined
         check(setsockopt(socket_.native_handle(), IPPROTO_IP, IP_MULTICAST_ALL, &hears_other_groups,
                          sizeof hears_other_groups) == 0);
         for (const Address& target : hosts_.addresses()) {
-            const ip_mreqn group{.imr_multiaddr = {htonl(target.to_uint())}, .imr_ifindex = index};
+            const ip_mreqn group{.imr_multiaddr = {htonl(target.to_uint())}, .imr_ifindex = adapter_};
             check(!target.is_multicast() || setsockopt(socket_.native_handle(), IPPROTO_IP, IP_ADD_MEMBERSHIP,
                                                        &group, sizeof group) == 0);
         }
@@ -287,6 +295,7 @@ private:
     std::vector<std::string> logged_unknown_;
     std::uint16_t port_;
     std::string interface_;
+    int adapter_ = 0;  // to which the socket is bound
     int slowdown_;
     std::function<MeshKeys()> keys_ = [] { return MeshKeys{}; };
     Datagrams datagrams_{slowdown_};

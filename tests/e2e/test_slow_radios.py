@@ -41,6 +41,23 @@ def test_a_profile_tunes_two_modems_which_pass_the_bench_test(emberline, cli, tm
         assert result["passed"] and result["slowdown"] == 32 and far.settings[TX_DELAY] == 0
 
 
+def test_a_modem_that_restarts_is_tuned_again_though_it_hears_strangers(emberline, tmp_path):
+    with contextlib.closing(Channel(10_938)) as channel, \
+            contextlib.closing(LiveMesh(emberline, tmp_path, 1, 2, slowdown=32)) as mesh:
+        relay, modem = mesh.relays[0], channel.add(MeshCoreModem(channel))
+        relay.radio = ["--radio", modem.address, *MESHCORE]
+
+        def hear_a_stranger():
+            TcpModem.give(modem, b"\xc0\x00another network's frame\xc0")
+            channel.loop.call_later(0.5, hear_a_stranger)
+
+        channel.loop.call_soon_threadsafe(hear_a_stranger)
+        relay.start()
+        eventually(lambda: modem.is_tuned)
+        modem.is_tuned = False
+        eventually(lambda: modem.is_tuned)
+
+
 def test_a_missing_modem_or_option_is_named(cli):
     assert "no-modem" in cli("radio-test", "--radio", "kiss:./no-modem", "--bit-rate", 9600, "--frames", 2,
                              code=1).stdout

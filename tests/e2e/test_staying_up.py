@@ -164,6 +164,21 @@ def test_multicast_is_heard_again_after_its_adapter_is_reset(pair: LiveMesh, ins
     send_inside(inside, pair, "after")
 
 
+def test_a_broadcast_socket_follows_its_adapter_though_no_send_fails(
+        emberline: Path, tmp_path: Path, inside: list[str]) -> None:  # noqa: F811
+    def is_bound() -> bool:
+        return "%wlan0:7400" in subprocess.check_output([*inside, "ss", "-uan"], text=True)
+
+    plug_in(inside)
+    with contextlib.closing(LiveMesh(emberline, tmp_path, 1, 0)) as mesh:
+        mesh.processes.append(subprocess.Popen(  # it only ever answers
+            [*inside, emberline, "radio-test", "--answer", "--radio", "udp:10.76.0.255:7400", "--interface", "wlan0"]))
+        eventually(is_bound)
+        subprocess.run([*inside, "ip", "link", "del", "wlan0"], check=True)
+        plug_in(inside)
+        eventually(is_bound)
+
+
 def test_hosts_that_are_off_silence_no_others_in_a_list(pair: LiveMesh, inside: list[str]) -> None:  # noqa: F811
     plug_in(inside)
     # The kernel then never gives up its search for them, nor frees what waits for them.

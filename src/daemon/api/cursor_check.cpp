@@ -35,13 +35,13 @@ std::optional<HttpResponse> refusal_of_hash(NodeHost& host, LogIndex index, LogH
         return past_the_end(host, index);
     }
     const std::optional<Cursor> ours = host.cursor_at(index);
+    if (ours ? ours->hash == theirs : host.continues({index, theirs})) {
+        return std::nullopt;
+    }
     if (!ours) {
         return error_response(
             HttpStatus::unavailable, "refilling",
             fmt::format("entry {} is damaged, and this node is refilling it from its neighbours", index));
-    }
-    if (ours->hash == theirs) {
-        return std::nullopt;
     }
     return error_response(
         HttpStatus::conflict, "other_history",

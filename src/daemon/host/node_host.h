@@ -62,6 +62,7 @@ public:
     [[nodiscard]] service::Reading read(Instant now, LogIndex index, const service::Interest& interest = {});
     [[nodiscard]] std::optional<Entry> unchecked_entry(LogIndex index);
     [[nodiscard]] std::optional<Cursor> cursor_at(LogIndex index);
+    [[nodiscard]] bool continues(LogPosition position) { return node_.continues(position); }
     [[nodiscard]] EntrySearch::Progress advance(EntrySearch& search);
     [[nodiscard]] UnitStatus unit(Instant now, NodeId id);  // only from a task
     [[nodiscard]] ProofChecker& checker() { return checker_; }
@@ -83,6 +84,9 @@ private:
     [[nodiscard]] std::optional<Instant> next_deadline() const override { return node_.next_deadline(); }
     [[nodiscard]] RadioSettings radio_settings() const override { return node_.radio_settings(); }
     [[nodiscard]] MeshKeys mesh_keys() const override { return node_.mesh_keys(); }
+    [[nodiscard]] std::uint64_t frames_opened() const override {
+        return node_.status(radio_.now()).transport.frames_received;
+    }
 
     // Every event reaches the node through this.
     void handle(Instant now, const auto& event);

@@ -32,24 +32,31 @@ std::optional<Entry> open_exactly(LogIndex index, const StoredEntry& stored) {
                                                                   : std::nullopt;
 }
 
-// The entries that one proof covers together with `entry`: none if they are no sound message, and nothing
-// while one of them is missing.
-std::optional<std::vector<Entry>> message_around(const Entry& entry, Log& log, LogIndex floor) {
-    const auto is_alongside = [&](const StoredEntry& other) {
-        return other.stamp == entry.stamp && other.console == entry.console;
-    };
+bool is_alongside(const Entry& entry, const StoredEntry& other) {
+    return other.stamp == entry.stamp && other.console == entry.console;
+}
+
+struct MessageStart {
+    LogIndex index = 0;
+    bool is_sure = true;  // or the entry before is missing
+};
+
+MessageStart start_of_message(const Entry& entry, Log& log, LogIndex floor) {
     LogIndex first = entry.index;
     for (;
          first - 1 > floor && entry.proof.kind != ProofKind::macs && entry.index - first < pack_commands_max;
          --first) {
         const std::optional<StoredEntry> before = log.entry_store().read(first - 1);
-        if (!before) {
-            return std::nullopt;
-        }
-        if (!is_alongside(*before) || proof_kind_of(*before) != ProofKind::in_pack) {
-            break;
+        if (!before || !is_alongside(entry, *before) || proof_kind_of(*before) != ProofKind::in_pack) {
+            return {first, before.has_value()};
         }
     }
+    return {first};
+}
+
+// The entries that one proof covers together with `entry`: none if they are no sound message, and nothing
+// while one of them is missing.
+std::optional<std::vector<Entry>> message_around(const Entry& entry, Log& log, LogIndex first) {
     std::vector<Entry> message;
     // The log takes a message whole, so none goes on past the tip.
     for (LogIndex index = first; index <= log.tip().index && message.size() < pack_commands_max; ++index) {
@@ -57,7 +64,8 @@ std::optional<std::vector<Entry>> message_around(const Entry& entry, Log& log, L
         if (!stored) {
             return std::nullopt;
         }
-        std::optional<Entry> next = is_alongside(*stored) ? open_exactly(index, *stored) : std::nullopt;
+        std::optional<Entry> next =
+            is_alongside(entry, *stored) ? open_exactly(index, *stored) : std::nullopt;
         if (!next) {
             break;
         }
@@ -262,20 +270,24 @@ std::optional<ProofCheck> Verifier::check_under(const PublicKey& console, const 
     if (entry.proof.kind == ProofKind::none || (has_macs && !has_mac_for(entry, config_.id))) {
         return Finding::unproven;
     }
-    const std::optional<std::vector<Entry>> message =
-        message_around(entry, log, std::max(log.first_index() - 1, config_.inheritance.entries));
+    const MessageStart start =
+        start_of_message(entry, log, std::max(log.first_index() - 1, config_.inheritance.entries));
+    const std::optional<std::vector<Entry>> message = message_around(entry, log, start.index);
     if (!message) {
         return std::nullopt;
     }
     if (message->empty() ||
         message->back().proof.kind != (has_macs ? ProofKind::macs : ProofKind::signature)) {
-        return Finding::forged;
+        return start.is_sure ? std::optional<ProofCheck>{Finding::forged} : std::nullopt;
     }
     Bytes text = proven_text(config_.mesh, *message);
     const Bytes& proof = message->back().proof.bytes;
     const Finding otherwise = trust_.may_lack_orders() ? Finding::unknown : Finding::forged;
     if (!has_macs) {
-        return SignatureCheck{console, std::move(text), proof, otherwise};
+        ProofCheck check = SignatureCheck{console, std::move(text), proof, otherwise};
+        // A signature that holds shows that the missing entry was no part of its message.
+        return start.is_sure || run_check(check) == Finding::authentic ? std::optional{std::move(check)}
+                                                                       : std::nullopt;
     }
     const LateProofs::Mac mac = late_proofs_.mac_of(message->back());
     if (mac == LateProofs::Mac::signed_late) {

@@ -1,0 +1,34 @@
+"""What still works at units that no whole mesh is left to help."""
+
+import sqlite3
+from contextlib import closing
+
+from live_mesh import PATIENCE_S, LiveMesh, LiveNode, eventually
+
+
+def test_a_reader_goes_on_from_an_entry_that_no_node_can_refill(lone_console: LiveNode) -> None:
+    for text in (b"open", b"close", b"later"):
+        lone_console.send(text, wait="delivered")
+    cursor, *rest = lone_console.log(3)
+    lone_console.stop()
+    with closing(sqlite3.connect(lone_console.data / "node.db")) as database, database:
+        database.execute("DELETE FROM entries WHERE rowid = 1")
+    lone_console.start()
+
+    def read_after(entry_hash: str):
+        return lone_console.call("GET", "/v1/log", stale="true", after_hash=entry_hash, **{"from": 2})
+
+    answer = read_after(cursor["hash"])
+    assert answer.status == 200
+    assert [(one["hash"], one["verdict"]) for one in answer.lines] == [(one["hash"], "applies") for one in rest]
+    assert read_after(rest[0]["hash"]).status == 503
+
+
+def test_an_event_reaches_a_dropped_console_beside_it_while_the_order_stands(mesh: LiveMesh) -> None:
+    (base, truck), sensor = mesh.consoles, mesh.relays[0]
+    truck.kill()
+    eventually(lambda: base.send(b"tick") and sensor.status()["sources"] == [base.id])
+    for node in [base, *mesh.relays[1:]]:
+        node.kill()
+    truck.start()
+    assert sensor.call("POST", "/v1/events", b"FIRE", wait="true", timeout_s=PATIENCE_S).status == 200
