@@ -11,7 +11,7 @@ Only the last option was built. The others were judged on paper.
 | carry the names of the last N views | A drill makes any number of views. |
 | carry the names of the last eight views that replaced most voters' boots | Chosen. A copied or restored card must boot, so one side of a fork begins such a sitting. It needs no clock and no wait. |
 
-The later view knows both sittings, and tells the earlier in its objection. A view can also be lost with no command lost. So the earlier node yields if its log leads into the other's, and only the other's order works.
+The later view knows both sittings, and tells the earlier in its objection. A view can also be lost with no command lost. So the earlier node yields if its log leads into the other's, and only the other's order works. At first it did so at once, and seed 70069 of the copied field showed a unit of an idle, sound mesh follow the drill. It now yields only when it would otherwise halt, after 70 s of watching.
 
 **Cost.** A whole checkpoint grows by about 3 bytes a sitting, and 30 at most. A hello pays with 16 bits of its tip's hash, which keeps 40. An objection grows by about 3 bytes. Notices from a new boot in another view wait for its hello, or until the views are level.
 

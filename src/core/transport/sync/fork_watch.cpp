@@ -30,10 +30,6 @@ LogPosition read_position(BitReader& in, unsigned width) {
     return {in.number(index_order), in.bits(width)};
 }
 
-bool shares_through(LogIndex end, bool is_shared, LogPosition position) {
-    return is_shared && position.index >= end;
-}
-
 }  // namespace
 
 // The first move may be to an old commit point, from a neighbour's disk. One that passes the time of that
@@ -74,7 +70,12 @@ void ForkWatch::watch(Instant now, NodeId node, Stray& stray) {
         return;
     }
     if (now < stray.prevails_until && !order_works(now)) {
-        log_.halt_for(node, stray.differs_at.value_or(log_.tip().index));
+        if (stray.has_other_sitting && !stray.has_other_founding && !stray.differs_at &&
+            stray.agrees_through >= log_.tip().index && peer(node).view > present_.view) {
+            set_yielding(true);
+        } else {
+            log_.halt_for(node, stray.differs_at.value_or(log_.tip().index));
+        }
         stray.prevails_until.reset();
     }
 }
@@ -220,12 +221,8 @@ void ForkWatch::compare_logs(Instant now, const Origin& origin, const Claim& cla
          (is_behind ? tips == Match::same : (tips == Match::same || has_answered) && !order_works(now)))) {
         stray.has_other_view = false;
     }
-    const LogIndex end = log_.tip().index;
-    const bool leads_there =
-        shares_through(end, tips == Match::same, claim.tip) || shares_through(end, has_answered, disputed);
-    if (stray.has_other_sitting && origin.view > order_.membership().number && !stray.has_other_founding &&
-        leads_there && claim.objection && claim.objection->works_for > Duration{} && !order_works(now)) {
-        set_yielding(true);
+    if (tips == Match::same || has_answered) {
+        stray.agrees_through = tips == Match::same ? claim.tip.index : disputed.index;
     }
     if (dispute == Match::same && is_behind) {
         owed_answers_[origin.node] = disputed;

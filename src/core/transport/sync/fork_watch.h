@@ -78,6 +78,7 @@ private:
         bool has_other_sitting = false;
         bool has_other_view = false;
         std::optional<LogIndex> differs_at;
+        std::optional<LogIndex> agrees_through;
         std::optional<Instant> prevails_until;  // its order works, and would be reason to halt
     };
 
