@@ -1,5 +1,6 @@
 // A swapped gate, whose last command has yet to get its console's signature.
 #include "cli/act/unit_rig.h"
+#include "support/open_bug.h"
 
 namespace emberline::act {
 namespace {
@@ -53,6 +54,15 @@ TEST(SwappedGate, AwaitsNoProofOfACommandThatItCouldNotObey) {
     gate.add("sound", awaited);
     gate.step_at({0, 10});
     EXPECT_THAT(gate.reports, testing::UnorderedElementsAre("1 done", "2 not authenticated"));
+}
+
+TEST(SwappedGate, OpenBugKeepsATimedCloseThatReachedTheOldUnitInTime) {
+    UnitRig gate;
+    gate.add("close *=70", {{"expiry", "expired"}, {"before_installation", true}, {"since_stamp_s", 30}});
+    gate.step_at({0, 10});
+    gate.log[0]["since_stamp_s"] = 70;
+    gate.step_at({40, 45, 70});
+    expect_open_bug([&] { EXPECT_EQ(gate.reports, Words{"1 done"}); });
 }
 
 }  // namespace
