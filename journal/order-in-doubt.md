@@ -11,9 +11,10 @@ An urgent command cancels older ones. But a client's wait is only an upper bound
 | cancel, and tell the sender | it lost a true "close" |
 | spare the words "close" and "sound" | it lost every other word |
 | send it with no greatest age, whatever its words | not built. An "open" that is dated by MQTT would follow its "close" in the log again |
-| **the same, but cancel an "open"** | chosen. The targets know what is safe, and they would refuse that "open" anyway |
+| the same, but cancel an "open" | built, and wrong. A siren's safe move is "stop", so an older "stop" silenced it and a newer "sound" was refused. Nor was a "close" with no age passed on |
+| **send it as it is, unless it is an "open" or a "stop"** | chosen. The default loses nothing, and the two words that end a protection keep the promise of order |
 
-So a truly older command in other words can follow the urgent one in the log, marked as of unknown age.
+So words remain, since the two cases look alike but for them. A truly older command in other words can follow the urgent one, as in release 3.0.0.
 
 ## Knowing more often
 
@@ -27,4 +28,4 @@ A checksum ties the date to the command's words, so that a new command under an 
 
 ## What is left
 
-Keys of two clocks, or of another program, cannot be compared. Consoles heed the dates and the log does not, so a retry can still follow if its console stamps it before it has read the urgent entry. The fault search makes plain keys, so `may_follow` keeps its excuse.
+Keys of two clocks, or of another program, cannot be compared. Consoles heed the dates and the log does not, so a retry can still follow if its console stamps it before it has read the urgent entry. A third console holds back only an "open", a "stop" or a routine command that it cannot read: the first form lost an urgent "close" to a "lamp on". An urgent first try of over 100 bytes tells no date, since that would cost it a second frame. The fault search makes plain keys, so `may_follow` keeps its excuse.

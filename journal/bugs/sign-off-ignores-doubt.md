@@ -4,4 +4,6 @@
 
 **Cause,** as read. `settle_subjects` turns the 503 into a doubt, which `may_leave` ignores.
 
-**Open.** No fix has been tried. `test_sign_off_does_not_go_ahead_while_it_cannot_tell_its_subjects` is expected to fail.
+**Fix.** It asks again before it parts, and signs on if it still cannot tell, unless `--keep` is given.
+
+**Test.** `test_one_holder.py`.

@@ -102,6 +102,15 @@ Subjects settle_subjects(const SignOffOptions& options, const ShiftChange& chang
     return subjects;
 }
 
+// A console that could not tell its subjects at first may have caught up since.
+bool may_part(const SignOffOptions& options, const ShiftChange& change, Subjects& subjects) {
+    if (options.keeps || subjects.doubt.empty()) {
+        return true;
+    }
+    subjects = settle_subjects({.node = options.node}, change);
+    return subjects.doubt.empty() && subjects.held.empty();
+}
+
 // Once the console is off, nobody can ask it about these.
 std::string add_loose_ends(const NodeTarget& node, ShiftChange& change, nlohmann::json& status) {
     const auto dropped = status.at("dropped_in_sign_off").get<std::set<Ticket>>();
@@ -167,7 +176,7 @@ ExitCode sign_off(const SignOffOptions& options, Output& output) {
     const std::optional<NodeTarget> heir = heir_of(options);
     ShiftChange change{options.node, heir ? &*heir : nullptr, std::chrono::duration<double>{timeout_s}};
     change.pass_commands();  // they may expire while a release waits
-    const Subjects subjects = settle_subjects(options, change);
+    Subjects subjects = settle_subjects(options, change);
     const bool may_leave = subjects.held.empty() || options.keeps;
     status = may_leave ? options.node.ask("POST", "/v1/sign-off") : options.node.ask("GET", "/v1/status");
     const auto finish = [&](ExitCode code, const std::string& words) {
@@ -183,13 +192,20 @@ ExitCode sign_off(const SignOffOptions& options, Output& output) {
     if (!may_leave) {
         return finish(ExitCode::negative, "Not signed off. Add --pass-to, --release or --keep.");
     }
+    const auto part = [&](ExitCode code, const std::string& words) {
+        if (may_part(options, change, subjects)) {
+            return finish(code, words);
+        }
+        status["signing_off"] = options.node.ask("POST", "/v1/sign-on").at("signing_off");
+        return finish(ExitCode::negative,
+                      "Not signed off, since it may hold a subject. Try again, or add --keep.");
+    };
     for (change.pass_commands(); !has_left(status) || change.awaits_heir(); change.pass_commands()) {
         const std::chrono::duration<double> waited = ShiftChange::Clock::now() - began;
         const std::string summary = printable(status.value("summary", ""));
         if (change.is_complete() && status.at("cut_off") == true) {
-            return finish(
-                ExitCode::ok,
-                "This console is cut off, and the mesh goes on without it. It can be switched off.");
+            return part(ExitCode::ok,
+                        "This console is cut off, and the mesh goes on without it. It can be switched off.");
         }
         if (waited.count() >= timeout_s) {
             return finish(ExitCode::undecided, "Still signing off. " + summary);
@@ -202,8 +218,7 @@ ExitCode sign_off(const SignOffOptions& options, Output& output) {
                           "Not signed off: this console has restarted, or was signed on again.");
         }
     }
-    return finish(status.at("vote_needed") == true ? ExitCode::negative : ExitCode::ok,
-                  parting_words(status));
+    return part(status.at("vote_needed") == true ? ExitCode::negative : ExitCode::ok, parting_words(status));
 }
 
 }  // namespace

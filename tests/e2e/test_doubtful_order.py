@@ -10,7 +10,7 @@ from test_overtaking_and_names import fate
 
 @pytest.mark.parametrize("first, second, state", [
     ("open", "close", "queued"), ("stop", "sound", "queued"), ("open", "open", "queued"),
-    ("raise", "lower", "queued"), ("close", "open", "cancelled")])
+    ("raise", "lower", "queued"), ("close", "open", "cancelled"), ("sound", "stop", "cancelled")])
 def test_a_wait_is_only_an_upper_bound(stranded_console, first, second, state):
     stranded_console.send(first, targets=3, urgent="true", expiry_s="never", wait="queued")
     stranded_console.call("POST", "/v1/commands", second, targets=3, waited_s=3600, expiry_s="never", wait="queued")
@@ -48,9 +48,11 @@ def test_a_console_that_signs_off_logs_its_countermand_first(mesh):
     assert base.submit("open", **opening).json["state"] == "unsent"
 
 
-def test_an_older_urgent_open_is_not_passed_on_since_its_close_may_be_logged(stranded_console):
-    for text in "open", "close":
+@pytest.mark.parametrize("texts, reason", [(["open", "close"], "an urgent command came after it"),
+                                           (["close", "stop"], None)])
+def test_an_older_urgent_open_is_not_passed_on_since_its_close_may_be_logged(stranded_console, texts, reason):
+    for text in texts:
         stranded_console.send(text, targets=3, urgent="true", expiry_s="never", retry_key=uuid.uuid4(),
                               first_try="true", wait="queued")
     passages = stranded_console.call("POST", "/v1/held/commands").lines
-    assert [passage["stays_because"] for passage in passages] == ["an urgent command came after it", None]
+    assert [passage["stays_because"] for passage in passages] == [reason, None]

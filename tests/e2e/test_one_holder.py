@@ -2,6 +2,7 @@
 
 import uuid
 
+from test_console_page_faults import boot
 from test_open_bugs_of_clients import caught_up
 from test_open_bugs_of_tools import sign_off_with_queued
 
@@ -24,3 +25,11 @@ def test_a_plain_release_frees_no_subject(mesh):
 def test_sign_off_names_a_command_that_was_overridden_meanwhile(mesh):
     mesh.consoles[0].log(mesh.consoles[1].send("open", targets=3, wait="delivered")["index"])
     assert "overridden" in sign_off_with_queued(mesh, "close", targets=3, if_quiet_since=0)
+
+
+def test_sign_off_does_not_go_ahead_while_it_cannot_tell_its_subjects(mesh, cli):
+    [console] = caught_up(mesh.consoles[:1])
+    console.send("take", subject="sector-3", if_quiet_since=0, wait="delivered")
+    boot(console, in_reach=False)
+    assert "cannot tell which subjects" in cli("sign-off", "--data", console.data, code=1).stdout
+    assert not console.status()["signing_off"]

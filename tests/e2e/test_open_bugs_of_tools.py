@@ -5,7 +5,6 @@ import subprocess
 import pytest
 from live_mesh import PATIENCE_S, eventually
 from open_bug import open_bug, promise
-from test_console_page_faults import boot
 
 pytestmark = open_bug
 
@@ -40,12 +39,3 @@ def sign_off_with_queued(mesh, text, **options):
 
 def test_sign_off_names_a_subject_whose_take_was_still_queued(mesh):
     promise("sector-3" in sign_off_with_queued(mesh, "take", subject="sector-3", if_quiet_since=0))
-
-
-def test_sign_off_does_not_go_ahead_while_it_cannot_tell_its_subjects(mesh, run):
-    console = mesh.consoles[0]
-    eventually(lambda: console.status()["caught_up"])
-    console.send("take", subject="sector-3", if_quiet_since=0, wait="delivered")
-    boot(console, in_reach=False)
-    assert "cannot tell which subjects" in run("sign-off", "--data", console.data, "--timeout", 1).stdout
-    promise(not console.status()["signing_off"])

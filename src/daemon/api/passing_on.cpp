@@ -21,14 +21,11 @@ struct Claims {
     std::set<NodeId> sure;
     std::vector<const Submission*> retriable;  // a client may have put these into the log from elsewhere
 
-    // The heir would send it after such a one, unless their keys tell it better. One that has other targets,
-    // and may be a "close", must go all the same.
+    // The heir would send it after such a one. What may be a "close" must go all the same.
     [[nodiscard]] bool hold_back(const Submission& urgent) const {
-        return std::ranges::any_of(retriable, [&](const Submission* later) {
-            return takes_a_target(*later, urgent) && !leaves_an_addressee(*later, urgent) &&
-                   !is_earlier(urgent.key_date, later->key_date).has_value() &&
-                   (urgent.needs_age || std::ranges::includes(later->targets, urgent.targets));
-        });
+        return urgent.ends_protection && std::ranges::any_of(retriable, [&](const Submission* later) {
+                   return takes_a_target(*later, urgent) && !leaves_an_addressee(*later, urgent);
+               });
     }
 
     void add(const Submission& urgent) {

@@ -114,7 +114,7 @@ void sort_by_kinds(Submission& submission, const RosterLog& roster) {
     std::vector<NodeId> units =
         submission.zone.empty() ? submission.targets : roster.members(plain_name(submission.zone));
     const std::string action = units.empty() ? "" : action_in(submission.payload);
-    submission.needs_age = action == "open";
+    submission.ends_protection = action == "open" || action == "stop";
     const Family meant = family_of_action(action);
     if (meant == Family::none || also_speaks_to_others(submission.payload, meant)) {
         return;

@@ -83,8 +83,7 @@ std::pair<Stamp, Stamp> given_between(const Entry& entry) {
 
 bool yields_to(const Entry& entry, const Entry& other, Yields when) {
     const auto [from, by] = given_between(entry);
-    const auto [other_from, other_by] = given_between(other);
-    return when == Yields::unless_earlier ? other_by >= from : other_from > by;
+    return when == Yields::unless_earlier ? other.stamp >= from : given_between(other).first > by;
 }
 
 // Relays lack the zones' members, so they take the console's signed word for those.

@@ -75,7 +75,7 @@ struct Submission {
     // zones that it is not for. Both rise.
     std::vector<NodeId> addressees;
     std::vector<NodeId> bystanders;
-    bool needs_age = false;  // by its words too: no target would carry it out with no bound on its age
+    bool ends_protection = false;  // by its words too: "open" or "stop", which a doubt may cost its turn
     std::optional<KeyDate> key_date;
     std::optional<Duration> arrived;  // on its host's own clock, which orders requests more exactly
 };

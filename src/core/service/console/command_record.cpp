@@ -295,7 +295,7 @@ Bytes encode_precedence(const CommandRecord& record) {
     out.number(record.ended_at);
     write_list(out, std::optional{record.submission.addressees}, node_bits);
     write_list(out, std::optional{record.submission.bystanders}, node_bits);
-    out.flag(record.submission.needs_age);
+    out.flag(record.submission.ends_protection);
     write_optional(out, record.taken_by);
     write_list(out, std::optional{record.adopted_marks}, retry_tag_bits_max);
     out.flag(record.submission.key_date.has_value());
@@ -316,7 +316,7 @@ bool decode_precedence(ByteView bytes, CommandRecord& record) {
     for (std::vector<NodeId>* units : {&record.submission.addressees, &record.submission.bystanders}) {
         *units = read_list<NodeId>(in, units_max, node_bits).value_or(std::vector<NodeId>{});
     }
-    record.submission.needs_age = in.flag();
+    record.submission.ends_protection = in.flag();
     record.taken_by = read_optional(in, static_cast<Stamp>(log_index_max));
     record.adopted_marks =
         read_list<RetryTag>(in, passed_marks_max, retry_tag_bits_max).value_or(std::vector<RetryTag>{});

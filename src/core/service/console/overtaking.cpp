@@ -263,13 +263,14 @@ void Overtaker::note_taken_by_log(CommandRecord& command) const {
 
 std::vector<Entry> Overtaker::later_by_date(const CommandRecord& command) const {
     const Submission& own = command.submission;
-    std::vector<Entry> later = own.key_date && !is_first_try(command)
-                                   ? log_.repeats.urgent_since(*own.key_date)
-                                   : std::vector<Entry>{};
+    // The log knows neither kinds nor topics, so what may be a "close" is not held back by it.
+    const bool heeds_log = own.ends_protection || (own.addressees.empty() && !own.urgent);
+    if (!own.key_date || is_first_try(command) || !heeds_log) {
+        return {};
+    }
+    std::vector<Entry> later = log_.repeats.urgent_since(*own.key_date);
     std::erase_if(later, [&](const Entry& urgent) {
-        const bool may_be_for_other_kinds =
-            (urgent.zone || !listed_zones(urgent).empty()) && !own.addressees.empty();
-        return (may_be_for_other_kinds && !own.needs_age) || (urgent.zone && !log_.knows_members(urgent));
+        return urgent.verdict == Verdict::overridden || (urgent.zone && !log_.knows_members(urgent));
     });
     return later;
 }
@@ -295,10 +296,6 @@ bool Overtaker::make_way(BookedCommand& command) {
         }
         book_.save(command);
     }
-    command.submission.has_unknown_wait |=
-        std::ranges::any_of(precedence_.possible_passers_of(command), [&](const Passer& passer) {
-            return binds(passer, command) && takes_a_target(passer.urgent.submission, command.submission);
-        });
     return true;
 }
 
@@ -337,8 +334,11 @@ std::vector<TryMark> Overtaker::yielding_marks(const BookedCommand& command) con
     std::vector<TryMark> marks;
     for (const Passer& rival : rivals_of(command) | std::views::take(yielding_marks_max)) {
         const BookedCommand& later = rival.urgent;
-        const bool is_sure = is_first_try(later) || command.submission.needs_age ||
+        const bool is_sure = is_first_try(later) || command.submission.ends_protection ||
                              is_earlier(command.submission.key_date, later.submission.key_date).has_value();
+        if (!is_sure && command.submission.waited > command.submission.lay_unread) {
+            continue;  // its entry may make it look older than it is
+        }
         marks.push_back(yielding_mark(mark_of(shortened(tries_.tag_of(later)), later.submission.payload),
                                       is_sure ? Yields::unless_earlier : Yields::if_later));
     }

@@ -133,13 +133,17 @@ Precedence::Order Precedence::order_of(const BookedCommand& command, const Passe
         are_for_other_kinds(urgent.submission, own)) {
         return Order::newer;
     }
-    if (const std::optional<bool> is_first = is_earlier(own.key_date, urgent.submission.key_date)) {
+    // Commands that are given at once keep their order of arrival. Only a retry needs its date.
+    const bool arrival_decides =
+        is_first_try(command) && (is_first_try(urgent) || command.sequence > urgent.sequence);
+    if (const std::optional<bool> is_first = is_earlier(own.key_date, urgent.submission.key_date);
+        is_first && !arrival_decides) {
         return *is_first ? Order::older : Order::newer;
     }
     if (const auto& passed = urgent.submission.passed_marks) {
         std::set<TryMark> marks;
         tries_.add_marks(command, marks);
-        const bool waited_here = !own.passed_marks && command.submitted &&
+        const bool waited_here = own.ends_protection && !own.passed_marks && command.submitted &&
                                  command.submitted < passer.given_from &&
                                  against_logged_try(command, passer) == Order::older;
         return waited_here || std::ranges::find_first_of(*passed, marks) != passed->end() ? Order::older
@@ -152,8 +156,7 @@ Precedence::Order Precedence::order_of(const BookedCommand& command, const Passe
     if (order == Order::in_doubt && own.payload == urgent.submission.payload) {
         return Order::newer;  // it makes no difference
     }
-    return order == Order::in_doubt && own.needs_age ? Order::older
-                                                     : order;  // or its targets would refuse it
+    return order == Order::in_doubt && own.ends_protection ? Order::older : order;
 }
 
 bool Precedence::is_older(const BookedCommand& command, const Passer& passer) const {
@@ -161,14 +164,6 @@ bool Precedence::is_older(const BookedCommand& command, const Passer& passer) co
 }
 
 std::vector<Passer> Precedence::passers_of(const BookedCommand& command) const {
-    return passers_where(command, Order::older);
-}
-
-std::vector<Passer> Precedence::possible_passers_of(const BookedCommand& command) const {
-    return passers_where(command, Order::in_doubt);
-}
-
-std::vector<Passer> Precedence::passers_where(const BookedCommand& command, Order order) const {
     const Submission& own = command.submission;
     std::vector<Passer> passers;
     const std::optional<Instant> given = line_.placed_at(command);
@@ -184,7 +179,7 @@ std::vector<Passer> Precedence::passers_where(const BookedCommand& command, Orde
             continue;
         }
         const Passer next = passer(*urgent);
-        if (urgent->claim != Claim::none && order_of(command, next) == order) {
+        if (urgent->claim != Claim::none && is_older(command, next)) {
             passers.push_back(next);
         } else if (came_first && !urgent->submitted && next.index && given >= next.given_from) {
             is_within_wait = false;

@@ -27,9 +27,6 @@ public:
     [[nodiscard]] bool is_older(const BookedCommand& command, const Passer& passer) const;
     // All than which it is older, if their claims are not void. The newest is first.
     [[nodiscard]] std::vector<Passer> passers_of(const BookedCommand& command) const;
-    // Likewise, those of which nobody can tell. It follows them with no bound on its age, so that its targets
-    // carry it out only if that is safe.
-    [[nodiscard]] std::vector<Passer> possible_passers_of(const BookedCommand& command) const;
 
 private:
     enum class Order : std::uint8_t { newer, in_doubt, older };
@@ -37,7 +34,6 @@ private:
     [[nodiscard]] Order order_of(const BookedCommand& command, const Passer& passer) const;
     [[nodiscard]] Order against_logged_try(const BookedCommand& command, const Passer& passer) const;
     [[nodiscard]] Order against_own_try(const BookedCommand& command, const Passer& passer) const;
-    [[nodiscard]] std::vector<Passer> passers_where(const BookedCommand& command, Order order) const;
 
     const CommandBook& book_;
     const WaitingLine& line_;

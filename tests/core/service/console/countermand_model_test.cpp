@@ -20,7 +20,7 @@ std::vector<NodeId> targets_of(const Entry& entry) {
     return members;
 }
 
-// With plain keys the order can be in doubt, and then only a command that needs its age is held back.
+// With plain keys the order can be in doubt, and then only a command that ends a protection is held back.
 enum class Keys : std::uint8_t { plain, dated };
 
 class Incident {
@@ -139,7 +139,7 @@ private:
             submission.named_units = submission.numbered_units;
         }
         submission.waited = number % 3 == 0 ? 1s : 0s;
-        submission.needs_age = keys_ == Keys::plain;
+        submission.ends_protection = keys_ == Keys::plain;
         submission.key_date = keys_ == Keys::dated
                                   ? std::optional{KeyDate{static_cast<std::uint32_t>(desk), number}}
                                   : std::nullopt;

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "core/support/console_rig.h"
+#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -18,32 +19,32 @@ Submission dated(std::uint64_t ms, Submission submission, std::uint32_t clock = 
     return submission;
 }
 
-void expect_it_follows_with_no_age(ConsoleRig& rig, Ticket ticket) {
+void expect_it_follows_with_its_age(ConsoleRig& rig, Ticket ticket) {
     rig.admit();
     rig.stamp();
     ASSERT_EQ(rig.state(ticket), queued);
-    EXPECT_EQ(open_entry(2, rig.stamp_entry()).waited_s, waited_unknown);
+    EXPECT_NE(open_entry(2, rig.stamp_entry()).waited_s, waited_unknown);
 }
 
-TEST(DoubtfulOrder, AWaitThatMayBeOverstatedCostsACommandOnlyItsAge) {
+TEST(DoubtfulOrder, AWaitThatMayBeOverstatedCostsACommandNothing) {
     ConsoleRig rig;
     rig.submit(urgent("drain", {pump}));
     rig.now += 5s;
     Submission fill = lasting("fill", {pump});
     fill.waited = 20s;
-    expect_it_follows_with_no_age(rig, rig.submit(fill));
+    expect_it_follows_with_its_age(rig, rig.submit(fill));
 }
 
-TEST(DoubtfulOrder, SoDoesTheUrgentOnesOwnWait) {
+TEST(DoubtfulOrder, NorDoesTheUrgentOnesOwnWaitUnlessItIsAnOpen) {
     ConsoleRig rig;
     const Ticket fill = rig.submit(lasting("fill", {pump}));
     Submission open = lasting("open", {pump});
-    open.needs_age = true;
+    open.ends_protection = true;
     const Ticket unsafe = rig.submit(open);
     Submission drain = urgent("drain", {pump});
     drain.waited = 20s;
     const Ticket passer = rig.submit(drain);
-    expect_it_follows_with_no_age(rig, fill);
+    expect_it_follows_with_its_age(rig, fill);
     EXPECT_EQ(rig.state(unsafe), cancelled);
     EXPECT_EQ(rig.progress(unsafe).cancelled_by, passer);
 }
@@ -89,6 +90,48 @@ TEST(KeyDate, ARetryIsOlderThanTheUrgentOneThatWasRetriedBeforeIt) {
               ReceiptState::cancelled);
     EXPECT_EQ(rig.state(rig.submit(dated(30, lasting("fill", {pump})))), queued);
     EXPECT_EQ(rig.state(rig.submit(dated(10, lasting("fill", {pump}), 8))), queued);
+}
+
+TEST(KeyDate, AnotherConsolesCommandHoldsBackNoRetryOfAnUrgentClose) {
+    ConsoleRig second{1, NodeId{1}};
+    ConsoleRig third{2, NodeId{2}};
+    second.admit();
+    second.submit(dated(20, urgent("lamp on", {pump})));
+    third.deliver(second.stamp_entry());
+    EXPECT_EQ(third.state(third.submit(dated(10, urgent("close", {pump})))), queued);
+}
+
+TEST(KeyDate, ARetriedOpenWaitsForALongLogOnlyWhileNoCloseWaitsBehindIt) {
+    ConsoleRig rig;
+    Submission open = dated(10, lasting("open", {pump}));
+    open.ends_protection = true;
+    rig.submit(open);
+    rig.log.tip.index = 1500;
+    rig.admit();
+    rig.queue().on_timer(rig.now += 3s);
+    EXPECT_FALSE(rig.queue().has_next());
+    rig.submit(lasting("close", {pump}));
+    EXPECT_TRUE(rig.queue().has_next());
+}
+
+TEST(KeyDate, OpenBugALongUrgentFirstTryTellsItsDateToo) {
+    ConsoleRig rig;
+    Submission close = dated(20, urgent(std::string(150, 'c'), {pump}));
+    close.first_try = true;
+    rig.admit();
+    rig.submit(close);
+    expect_open_bug([&] { EXPECT_TRUE(was_given_after(rig.deliver(rig.stamp_entry()), {7, 10})); });
+}
+
+TEST(KeyDate, FirstTriesKeepTheirOrderOfArrival) {
+    ConsoleRig rig;
+    Submission close = dated(10, urgent("close", {pump}));
+    Submission stop = dated(11, urgent("stop", {pump}));
+    close.first_try = stop.first_try = true;
+    rig.admit();
+    rig.submit(stop);
+    rig.stamp();
+    EXPECT_EQ(rig.state(rig.submit(close)), queued);
 }
 
 TEST(KeyDate, AThirdConsoleLearnsThatFromTheLog) {

@@ -22,7 +22,7 @@ Submission keyed(char digit, Submission submission) {
 
 Submission after(Duration wait, Submission submission) {
     submission.waited = wait;
-    submission.needs_age = submission.payload == bytes_of("open");  // as its host finds
+    submission.ends_protection = submission.payload == bytes_of("open");  // as its host finds
     return submission;
 }
 
@@ -157,9 +157,9 @@ TEST(Precedence, SoDoesASoundToTheSirensAlone) {
 
 TEST(Precedence, BehindALongLogTheLaterUrgentOneGoesFirstAndTheRestOfTheOlderFollows) {
     ConsoleRig rig;
-    Submission later = keyed('2', urgent("open", {gate}));
+    Submission later = keyed('2', urgent("close", {gate}));
     later.first_try = true;
-    rig.submit(to_north(urgent("close", {gate, siren})));
+    rig.submit(after(0s, to_north(urgent("open", {gate, siren}))));
     rig.submit(later);
     rig.log.tip.index = 400;
     rig.admit();
@@ -167,6 +167,32 @@ TEST(Precedence, BehindALongLogTheLaterUrgentOneGoesFirstAndTheRestOfTheOlderFol
     rig.queue().on_timer(rig.now += 3s);
     ASSERT_THAT(open_entry(401, rig.stamp_entry()).targets, ElementsAre(gate));
     EXPECT_THAT(open_entry(402, rig.stamp_entry()).zone.value().except, ElementsAre(gate));
+}
+
+TEST(Precedence, ButAnOlderCloseKeepsItsTurnAndItsTargets) {
+    ConsoleRig rig;
+    Submission later = keyed('2', urgent("lamp on", {gate}));
+    later.first_try = true;
+    rig.submit(to_north(urgent("close", {gate, siren})));
+    rig.submit(later);
+    rig.log.tip.index = 1;
+    rig.admit();
+    rig.queue().on_timer(rig.now += 3s);
+    EXPECT_FALSE(rig.queue().has_next());
+    ConsoleRig other{1, NodeId{2}};
+    other.admit();
+    other.submit(lasting("hello"));
+    rig.deliver(other.stamp_entry());
+    EXPECT_THAT(open_entry(2, rig.stamp_entry()).zone.value().except, ElementsAre());
+}
+
+TEST(Precedence, OpenBugAnUrgentOpenToAZoneAwaitsALogThatMayGiveItTheLaterOnesGate) {
+    ConsoleRig rig;
+    rig.submit(after(0s, to_north(urgent("open", {siren}))));
+    rig.submit(keyed('2', urgent("close", {gate})));
+    rig.log.tip.index = 400;
+    rig.admit();
+    expect_open_bug([&] { EXPECT_FALSE(rig.queue().has_next()); });
 }
 
 TEST(Precedence, AnOpenFromBeforeARestartFollowsNoUrgentOneThatOutlivedIt) {
@@ -181,14 +207,16 @@ TEST(Precedence, AnOpenFromBeforeARestartFollowsNoUrgentOneThatOutlivedIt) {
 
 TEST(Precedence, APassedOneOvertakesWhatTheHeirTookBeforeItWasGiven) {
     ConsoleRig rig;
-    const Ticket older = rig.submit(lasting("open", {gate}));
+    const Ticket older = rig.submit(after(0s, lasting("open", {gate})));
+    const Ticket safe = rig.submit(lasting("lock", {gate}));
     rig.now += 10s;
-    const Ticket newer = rig.submit(lasting("stop", {gate}));
+    const Ticket newer = rig.submit(after(0s, lasting("open", {gate})));
     Submission close = after(5s, urgent("close", {gate}));
     close.passed_marks.emplace();
     rig.submit(close);
     EXPECT_EQ(rig.state(older), cancelled);
     EXPECT_EQ(rig.state(newer), queued);
+    EXPECT_EQ(rig.state(safe), queued);
 }
 
 TEST(Precedence, APassedOneKeepsItsCountermandThoughItWasRetriedThereBefore) {

@@ -10,10 +10,12 @@ using namespace std::chrono_literals;
 
 class Yielding : public testing::Test {
 protected:
-    void give(ConsoleRig& console, const std::string& digit) {
+    void give(ConsoleRig& console, const std::string& digit, Duration waited = {}, bool first_try = false) {
         near.now = far.now += 10s;
         Submission submission = urgent(digit, {NodeId{11}});
         submission.retry_key = "9f1c2d3e-aaaa-4bbb-8ccc-00000000000" + digit;
+        submission.waited = waited;
+        submission.first_try = first_try;
         console.submit(submission);
     }
 
@@ -37,6 +39,13 @@ TEST_F(Yielding, TheOlderIsVoidBehindTheNewer) {
     give(near, "1");
     give(near, "2");
     give(far, "2");
+    EXPECT_EQ(verdict_of_near_behind_far(), Verdict::repeat);
+}
+
+TEST_F(Yielding, ThoughTheNewersRetryOverstatesItsWait) {
+    give(near, "1");
+    give(near, "2", 0s, true);
+    give(far, "2", 60s);
     EXPECT_EQ(verdict_of_near_behind_far(), Verdict::repeat);
 }
 
