@@ -36,7 +36,7 @@ DataFolder::DataFolder(std::filesystem::path bundle_folder, const std::filesyste
       store(data_folder, bundle.config.mesh, bundle.config.id) {}
 
 void DataFolder::install() {
-    if (!has_marks && bundle.config.installation != untold_installation) {  // a tool draws none
+    if (!has_marks && bundle.config.installation != InstallationNonce{}) {  // a tool draws none
         has_marks = save_installation_nonce(bundle_path, data_path);
         note_data_folder(bundle_path, data_path);
     }
