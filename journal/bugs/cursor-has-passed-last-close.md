@@ -4,6 +4,6 @@
 
 **Cause.** The cursor had passed the "close", and nothing read it again.
 
-**Fix.** A gate with no command in force looks back when it starts or loses a history. It takes the last command only if that is safe.
+**Fix.** A gate with no command in force looks back when it starts or loses a history. It takes the last command only if that is safe, and was not reported as failed. The tester of this fix found the need for the second condition.
 
 **Test.** `Position.ThatWasGivenUpYieldsToTheLastOneLeftIfThatIsSafe` and `FileOf300.DoesNotHideACloseThatWasUnprovenThen`.

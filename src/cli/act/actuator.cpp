@@ -252,7 +252,7 @@ void Actuator::look_back(const Inbox& inbox, std::vector<Pending>& news) {
                (!news.empty() && command.index >= news.front().index) || !command.request.fault.empty() ||
                (state_.has_gone_back && state_.was_done(command.cursor) == false);
     });
-    if (passed.empty() || !is_safe(passed.back()) ||
+    if (passed.empty() || !is_safe(passed.back()) || passed.back().seen.reported == Outcome::failed ||
         (!state_.has_gone_back && state_.was_done(passed.back().cursor).has_value())) {
         return;
     }

@@ -86,6 +86,15 @@ TEST(FileOf300, SupersedesNothingByAMoveOfAHistoryThatWasGivenUp) {
     EXPECT_EQ(gate.reports, Words{"2 done"});
 }
 
+TEST(FileOf300, KeepsItsRefusalOfACloseThatCameTooLate) {
+    UnitRig gate;
+    gate.add("close", {{"expiry", "unknown"}, {"reported", "failed"}});
+    gate.saved = file_of_3_0_0(Json::object());
+    gate.reboot();
+    gate.step_at({0, 30});
+    EXPECT_EQ(gate.moves, Words{});
+}
+
 TEST(FileOf300, KeepsItsRefusal) {
     UnitRig gate;
     gate.add("open");
