@@ -119,7 +119,16 @@ def reached_by_newer_urgent(history: History, event: Event) -> set[int]:
     """The units at which the log has a newer urgent command of the same console, which this one must not follow."""
     name, console = event["body"]["command"], event["node"]
     asked = history.first_ask(name)
-    older = {told["body"]["command"] for told in history.statements if precedes(told, asked)}
+    # Otherwise the older one goes first.
+    if not (history.rebooted(console, asked["began"], event["t"]) or history.disk_changed(console, until=event["t"])):
+        return set()
+
+    def came_first(told: Event) -> bool:
+        began = history.first_ask(told["body"]["command"])["began"]
+        return bool(told["node"] == console and told["body"]["ticket"] < event["body"]["ticket"]
+                    and began < asked["began"] and not history.disk_changed(console, began))
+
+    older = {told["body"]["command"] for told in history.statements if precedes(told, asked) or came_first(told)}
     newer = (other for other, command in history.commands.items()
              if command["urgent"] and command["console"] == console and other in history.index_of
              and other not in older | {name} and history.first_ask(other)["began"] <= event["t"])
@@ -139,7 +148,8 @@ def nothing_is_dropped_without_cause(history: History) -> Findings:
         body, console = event["body"], event["node"]
         command, began = history.commands[body["command"]], history.first_ask(body["command"])["began"]
         if command["urgent"] or not targets:
-            return bool(targets) and set(targets) <= reached_by_newer_urgent(history, event)
+            rival = history.commands[by_ticket.get((console, body["cancelled_by"]), body["command"])]
+            return bool(targets and rival["urgent"]) and set(targets) <= reached_by_newer_urgent(history, event)
         taken = urgent_targets(event)
         if body["cancelled_by"] is None:  # It has not been given up, or not yet.
             return body["state"] not in DROPPED and set(targets) <= taken

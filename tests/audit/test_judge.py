@@ -487,18 +487,19 @@ def test_an_earlier_change_of_disk_is_no_cause_to_drop_a_later_command(answer: d
     assert "nothing is dropped without cause" in story.broken()
 
 
-@pytest.mark.parametrize("urgent, is_logged, targets, has_cause", [
-    (True, True, [2], True), (False, True, [2], False), (True, False, [2], False), (True, True, [3], False),
-])
-def test_an_urgent_command_loses_a_target_only_to_a_newer_one_in_the_log(urgent, is_logged, targets, has_cause):
+@pytest.mark.parametrize("flaw", [None, "routine", "unlogged", "other target", "no restart", "routine canceller"])
+def test_an_urgent_command_loses_a_target_only_to_a_newer_one_in_the_log(flaw):
     story = Story()
     story.submit("older", 6, urgent=True, wait="queued", state="queued")
-    story.submit("newer", 7, urgent=urgent, wait="queued", state="queued")
-    if is_logged:
+    if flaw != "no restart":
+        story.add("boot", node=1)
+    story.submit("newer", 7, urgent=flaw != "routine", wait="queued", state="queued")
+    if flaw != "unlogged":
         story.append_everywhere("newer")
-        story.edit_entries("newer", targets=targets)
-    story.answer("older", 6, status=409, error="unsent", state="unsent", receipt="cancelled")
-    assert ("nothing is dropped without cause" not in story.broken()) == has_cause
+        story.edit_entries("newer", targets=[3 if flaw == "other target" else 2])
+    story.answer("older", 6, status=409, error="unsent", state="unsent", receipt="cancelled",
+                 cancelled_by=1 if flaw == "routine canceller" else None)
+    assert ("nothing is dropped without cause" in story.broken()) == bool(flaw)
 
 
 def test_a_retry_on_a_wiped_disk_may_send_what_had_expired():
