@@ -21,7 +21,9 @@ def test_a_button_that_has_just_come_under_the_finger_asks_first(site, browser, 
     await_text(browser, "#actions", "Open")
     browser.execute_async_script(STEADY)
     assert browser.execute_async_script(f"""const [answer] = arguments;
-        (async () => {{ {shift} {TAP} answer(document.getElementById("asking").open); }})();""")
+        (async () => {{ {shift} {TAP}
+          document.getElementById("no").click(); // the second half of a double tap
+          await null; await null; answer(document.getElementById("asking").open); }})();""")
     await_text(browser, "#question", "Open gate-")
     press(browser, "#yes")
     assert site[1].texts(1) == ["open"]

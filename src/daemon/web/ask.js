@@ -9,8 +9,12 @@ export function ask(question, yes) {
   const dialog = byId("asking");
   show("question", ...question);
   show("yes", yes);
-  byId("yes").disabled = true;
-  const timer = setTimeout(() => byId("yes").removeAttribute("disabled"), DOUBLE_TAP_MS);
+  const holdBack = (isHeld) => ["yes", "no"].forEach((id) => byId(id).toggleAttribute("disabled", isHeld));
+  holdBack(true);
+  const timer = setTimeout(() => {
+    holdBack(false);
+    byId("no").focus();
+  }, DOUBLE_TAP_MS);
   dialog.showModal();
   return new Promise((answer) => {
     byId("yes").onclick = () => answer(true);
