@@ -59,9 +59,6 @@ public:
     // For a host whose clock stood still and then jumped: that command was really submitted this late. Call
     // it before any other event with the new time.
     void postdate(Ticket ticket, Instant submitted);
-    // Its client waits no longer for the log to reach its condition's index, so it is withdrawn if still
-    // unsaved.
-    void stop_holding(Instant now, Ticket ticket);
     // Another console is about to get a try of it, so this one can no longer call it expired or cancelled.
     // Gives that try's passed_marks.
     [[nodiscard]] std::vector<RetryTag> offer_command(Ticket ticket);

@@ -134,6 +134,17 @@ TEST(KeyDate, FirstTriesKeepTheirOrderOfArrival) {
     EXPECT_EQ(rig.state(rig.submit(close)), queued);
 }
 
+TEST(KeyDate, OpenBugAThirdConsoleHoldsBackAnOlderSoundToo) {
+    ConsoleRig second{1, NodeId{1}};
+    ConsoleRig third{2, NodeId{2}};
+    second.admit();
+    second.submit(dated(20, urgent("stop", {pump})));
+    third.deliver(second.stamp_entry());
+    Submission sound = dated(10, lasting("sound", {pump}));
+    sound.addressees = sound.targets;
+    expect_open_bug([&] { EXPECT_NE(third.state(third.submit(sound)), queued); });
+}
+
 TEST(KeyDate, AThirdConsoleLearnsThatFromTheLog) {
     ConsoleRig second{1, NodeId{1}};
     ConsoleRig third{2, NodeId{2}};

@@ -186,6 +186,18 @@ TEST(Precedence, ButAnOlderCloseKeepsItsTurnAndItsTargets) {
     EXPECT_THAT(open_entry(2, rig.stamp_entry()).zone.value().except, ElementsAre());
 }
 
+TEST(Precedence, AndItDoesNotExpireForTheSakeOfThat) {
+    ConsoleRig rig;
+    Submission close = to_north(urgent("close", {gate, siren}));
+    close.expiry = expiry_default;
+    rig.submit(close);
+    rig.submit(keyed('2', urgent("close", {gate})));
+    rig.log.tip.index = 2500;
+    rig.admit();
+    rig.queue().on_timer(rig.now += 15s);
+    EXPECT_TRUE(open_entry(2501, rig.stamp_entry()).zone);
+}
+
 TEST(Precedence, OpenBugAnUrgentOpenToAZoneAwaitsALogThatMayGiveItTheLaterOnesGate) {
     ConsoleRig rig;
     rig.submit(after(0s, to_north(urgent("open", {siren}))));
@@ -217,6 +229,16 @@ TEST(Precedence, APassedOneOvertakesWhatTheHeirTookBeforeItWasGiven) {
     EXPECT_EQ(rig.state(older), cancelled);
     EXPECT_EQ(rig.state(newer), queued);
     EXPECT_EQ(rig.state(safe), queued);
+}
+
+TEST(Precedence, OpenBugAndSoItDoesIfItsWaitIsOverstated) {
+    ConsoleRig rig;
+    const Ticket older = rig.submit(after(0s, lasting("open", {gate})));
+    rig.now += 10s;
+    Submission close = after(15s, urgent("close", {gate}));
+    close.passed_marks.emplace();
+    rig.submit(close);
+    expect_open_bug([&] { EXPECT_EQ(rig.state(older), cancelled); });
 }
 
 TEST(Precedence, APassedOneKeepsItsCountermandThoughItWasRetriedThereBefore) {
