@@ -52,7 +52,8 @@ std::string describe_extension(const Provisioned& done, const std::string& folde
         words += fmt::format(
             "NOT YET IN THEIR ZONES, as far as this register knows: {}. Until one is switched on, its zone "
             "is "
-            "confirmed without it.\nTo finish, run this again with a console, by --data or --url.\n",
+            "confirmed without it.\nTo finish, switch it on. If it has had only one bundle, you can instead "
+            "run this again with a console, by --data or --url.\n",
             listed(done.pending));
     } else if (!done.added.empty() && !is_change) {
         words +=

@@ -67,6 +67,24 @@ TEST(DuplicateIds, HellosThatAProofHasCoveredRaiseNoSecondAlarm) {
     EXPECT_THAT(twins.ids(), IsEmpty());
 }
 
+TEST(DuplicateIds, AReplacementsCopyIsFoundAtOnceThoughItWasSeenBeforeItKnewTheTime) {
+    constexpr NodeId gate{4};
+    GossipStore at_first;
+    GossipStore at_copy;
+    DuplicateIds first{gate, BootId{1}, at_first};
+    DuplicateIds copy{gate, BootId{2}, at_copy};
+    for (DuplicateIds* const unit : {&first, &copy}) {
+        unit->follow_roster(1, [](NodeId) { return UnitGeneration{1}; });
+    }
+    first.report(time_at(1s), gate);
+    copy.hear(time_at(2s), at_first.notices().begin()->second);
+    copy.step(time_at(3s), time_at(2s));
+    EXPECT_THAT(copy.ids(), IsEmpty()) << "that may have been its own last boot";
+    first.hear(time_at(3s), at_copy.notices().begin()->second);
+    first.step(time_at(4s), time_at(0s));
+    EXPECT_THAT(first.ids(), ElementsAre(gate));
+}
+
 TEST(DuplicateIds, AWholeFieldOfTwinsKeepsTheLowestIdsAndForgetsThemInTime) {
     GossipStore gossip;
     DuplicateIds twins{NodeId{1}, BootId{1}, gossip};

@@ -88,11 +88,15 @@ void DuplicateIds::post(Stamp mesh_time, NodeId node, Kind kind) {
             return;
         }
     }
+    say(node, said);
+}
+
+void DuplicateIds::say(NodeId node, const Said& said) {
     BitWriter out;
-    out.number(static_cast<std::uint64_t>(kind));
+    out.number(static_cast<std::uint64_t>(said.kind));
     out.bits(static_cast<std::uint64_t>(boot_), boot_bits);
     out.number(said.generation);
-    hear(mesh_time, {{Topic::twin, node}, static_cast<std::uint64_t>(mesh_time), std::move(out).take()});
+    hear(said.at, {{Topic::twin, node}, static_cast<std::uint64_t>(said.at), std::move(out).take()});
 }
 
 void DuplicateIds::hear(Stamp mesh_time, const Notice& notice) {
@@ -125,6 +129,11 @@ void DuplicateIds::retire(NodeId node) {
     said_.erase(node);
 }
 
+bool DuplicateIds::is_claim_to_own_place(const Said& said) const {
+    return said.kind == Kind::shared && said.by != boot_ && said.generation == own_generation_ &&
+           own_generation_ > 0;
+}
+
 void DuplicateIds::step(Stamp mesh_time, std::optional<Stamp> alive_since) {
     for (auto next = said_.begin(); next != said_.end();) {
         if (const auto [node, said] = *next++; mesh_time >= said.at + lifetime) {
@@ -136,6 +145,9 @@ void DuplicateIds::step(Stamp mesh_time, std::optional<Stamp> alive_since) {
         const bool is_twin = own->second.generation == own_generation_ && !has_ended(self_, own_generation_);
         const Kind finding = is_twin ? Kind::proof : Kind::shared;
         post(mesh_time, self_, own->second.kind == Kind::question ? Kind::answer : finding);
+    } else if (own != said_.end() && alive_since && is_claim_to_own_place(own->second)) {
+        say(self_,
+            {mesh_time, Kind::shared, boot_, own_generation_});  // if that boot still runs, it has the proof
     }
 }
 

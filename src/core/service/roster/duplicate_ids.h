@@ -75,6 +75,8 @@ private:
     };
 
     void post(Stamp mesh_time, NodeId node, Kind kind);
+    void say(NodeId node, const Said& said);  // however lately the same was said
+    [[nodiscard]] bool is_claim_to_own_place(const Said& said) const;
     void retire(NodeId node);
     [[nodiscard]] bool has_ended(NodeId node, UnitGeneration generation) const;
 
