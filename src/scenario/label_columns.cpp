@@ -51,11 +51,6 @@ UnitLabel LabelColumns::read(const CsvReader& table, NodeId id) const {
     if (boost::locale::conv::utf_to_utf<char>(name, boost::locale::conv::skip) != name) {
         doubt(name, "is not UTF-8. Save the roster as \"CSV UTF-8\"");
     }
-    if ((name_ || zones_ || kind_) && table.is_longer_than_header()) {
-        doubt(fmt::format("{}", fmt::underlying(id)),
-              "has a row with more cells than the header. Put quotes around a cell that holds a separator, "
-              "or delete the empty cells at the row's end");
-    }
     static const boost::regex utm_zone{R"(\d\d? ?[C-HJ-NP-X])"};
     if (may_be_utm_ && zones_ && boost::regex_match(std::string{table.text(*zones_)}, utm_zone)) {
         doubt(table.text(*zones_),

@@ -31,6 +31,19 @@ Role read_role(const CsvReader& table, CsvColumn column, Roster& roster) {
     return Role::relay;
 }
 
+// Some programs end every row with a separator, so only a row that is longer than most has been shifted.
+void doubt_shifted_rows(std::vector<std::pair<std::size_t, std::size_t>> excess_and_line, Roster& roster) {
+    std::ranges::sort(excess_and_line);
+    const auto [excess, line] = excess_and_line.back();
+    if (excess > excess_and_line[(excess_and_line.size() - 1) / 2].first &&
+        (roster.has_names || roster.has_zones || roster.has_kinds)) {
+        roster.doubt_of_labels = fmt::format(
+            "line {} has more cells than the header and most rows. Put quotes around a cell that holds a "
+            "separator, or delete the empty cells at its end",
+            line);
+    }
+}
+
 }  // namespace
 
 const Unit* Roster::find(NodeId id) const {
@@ -83,7 +96,9 @@ Roster read_roster(const std::filesystem::path& path) {
     const LabelColumns labels{table, roster};
     std::map<NodeId, std::size_t> lines;
     std::size_t consoles = 0;
+    std::vector<std::pair<std::size_t, std::size_t>> excess_and_line(1);  // the header has none
     while (table.next()) {
+        excess_and_line.emplace_back(table.cells_past_header(), table.line());
         Unit unit{.id = node_id_in(table, id), .role = read_role(table, role, roster), .line = table.line()};
         if (other_id &&
             parse_number<std::uint16_t>(table.text(*other_id)).value_or(fmt::underlying(unit.id)) !=
@@ -107,6 +122,7 @@ Roster read_roster(const std::filesystem::path& path) {
     if (roster.units.empty()) {
         throw InputError(fmt::format("{} has a header but no nodes", path.string()));
     }
+    doubt_shifted_rows(std::move(excess_and_line), roster);
     std::ranges::sort(roster.units, {}, &Unit::id);
     roster.names_unit = places.names_unit();
     roster.doubt_of_places = places.doubt_of(roster);

@@ -125,8 +125,8 @@ bool CsvReader::next() {
     return false;
 }
 
-bool CsvReader::is_longer_than_header() const {
-    return rows_->cell_count() > header_.size();
+std::size_t CsvReader::cells_past_header() const {
+    return std::max(rows_->cell_count(), header_.size()) - header_.size();
 }
 
 // As where two files were joined.

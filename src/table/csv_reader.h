@@ -38,8 +38,8 @@ public:
     // The place of the cell among `words`, in any case.
     [[nodiscard]] std::size_t choice(CsvColumn column, std::initializer_list<std::string_view> words) const;
 
-    // By empty cells, which a separator inside an unquoted cell may have pushed there.
-    [[nodiscard]] bool is_longer_than_header() const;
+    // They are empty, but a separator inside an unquoted cell may have pushed them there.
+    [[nodiscard]] std::size_t cells_past_header() const;
     [[nodiscard]] std::size_t line() const { return rows_->line(); }
     [[nodiscard]] const std::filesystem::path& path() const { return path_; }
     [[noreturn]] void fail(std::string_view why) const;                    // FILE, line N: why

@@ -34,3 +34,11 @@ def test_a_target_keeps_its_minus_sign(field):  # noqa: F811
     field.rows[field.gate.id] = "gate,east-gate,Level 1"
     field.change("--rename")
     promise(field.base.call("POST", "/v1/commands", b"open", targets="zone:Level -1", wait="queued").status == 400)
+
+
+def test_a_retired_id_is_awaited_though_it_has_had_two_bundles(field):  # noqa: F811
+    field.change("--retire", field.gate.id)
+    field.provision("--replace", field.gate.id, "--unawaited", code=4)
+    field.provision("--replace", field.gate.id, "--unawaited", code=4)
+    field.mesh.spawn("provision", "roster.csv", "--data", field.base.data).wait()
+    promise(len(field.base.send("close", targets="zone:north")["receipts"]) == 2)

@@ -177,6 +177,12 @@ TEST(Roster, AZoneThatCouldBeReadInTwoWaysIsRefused) {
     }
 }
 
+TEST(Roster, AShiftedRowIsToldFromRowsThatEndInCommas) {
+    const std::string rows = "id,role,name,zone,notes\n1,console,base,,,\n2,relay,Gate 2,north,,\n";
+    EXPECT_EQ(read(rows).doubt_of_labels, "");
+    EXPECT_THAT(read(rows + "3,relay,Gate 3, west,north,,\n").doubt_of_labels, testing::HasSubstr("line 4"));
+}
+
 TEST(Roster, AZonesMinusSignIsNeverDropped) {
     for (const std::string cell : {"Level -1", "-1", "north; -2", "level_-1", "level--1"}) {
         EXPECT_THAT(reading("id,role,zone\n7,relay," + cell), is_refused_with("minus sign")) << cell;
