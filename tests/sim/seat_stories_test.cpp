@@ -148,6 +148,42 @@ TEST(SeatStory, AChangeOfKeyWaitsIfTheRestWouldNeedAConsoleThatHasSignedOff) {
     EXPECT_TRUE(yard.mesh.run_until([&] { return yard.office.has_taken_effect(node(1)); }, 2min));
 }
 
+TEST(SeatStory, AChangeOfKeyWaitsForNoSeatWhoseVoterIsAway) {
+    for (const auto& [units, consoles] : {std::pair<std::size_t, std::size_t>{3, 2}, {4, 3}, {5, 3}}) {
+        SCOPED_TRACE(units);
+        Yard yard{units, consoles};
+        for (const NodeId console : nodes(2, consoles)) {
+            signs_off(yard.mesh, console);
+        }
+        switch_off(yard.mesh, nodes(units, units));
+        yard.office.sign({.revoked = nodes(units, units)});
+        yard.carry_orders();
+        restart(yard.mesh, nodes(1, units - 1));
+        EXPECT_TRUE(accepts(yard.mesh, 3min));
+    }
+}
+
+TEST(OpenBug, ARevokedVoterInReachLosesTheKeyThoughAConsoleHasSignedOff) {
+    Yard yard{3, 2};
+    ASSERT_TRUE(signs_off(yard.mesh, node(2)));
+    yard.office.sign({.revoked = {node(3)}});
+    ASSERT_TRUE(yard.office.hand_to(node(1)));
+    yard.mesh.run_for(5min);
+    expect_open_bug([&] { EXPECT_TRUE(yard.office.has_taken_effect(node(1))); });
+}
+
+TEST(OpenBug, ThreeOfFourVotersResumeIfTheFourthDiesDuringAnOrderToGoOn) {
+    Yard yard{4};
+    Mesh& mesh = yard.mesh;
+    mesh.cut(FaultKind::partition, nodes(3, 4));
+    yard.office.order_to_go_on(node(1), nodes(3, 4));
+    mesh.crash(node(2));
+    mesh.run_for(10s);
+    mesh.heal();
+    mesh.run_for(1min);
+    expect_open_bug([&] { EXPECT_TRUE(accepts(mesh, 3min)); });
+}
+
 TEST(SeatStory, ARelayWithTheIdOfAFormerConsoleVotesLikeAnyOther) {
     for (const bool was_retired : {false, true}) {
         SCOPED_TRACE(was_retired);

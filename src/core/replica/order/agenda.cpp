@@ -54,8 +54,15 @@ VoterSet seats_to_give_up(const ViewChangeState& view_change, VoterSet barred) {
     if (barred == view.all_voters() && answered != 0) {
         return barred & ~std::bit_floor(answered);
     }
-    const int staying = std::popcount(answered & ~leaving_voter_indexes(view_change));
-    return 2 * staying > std::ssize(view.voters) - std::popcount(barred) ? barred : 0;
+    const auto can_spare = [&](VoterSet seats, VoterSet uncounted) {
+        return 2 * std::popcount(answered & ~uncounted) > std::popcount(view.all_voters() & ~seats);
+    };
+    if (can_spare(barred, leaving_voter_indexes(view_change))) {
+        return barred;
+    }
+    // A silent voter's seat would not make up for a console that leaves.
+    const VoterSet away = barred & silent_voter_indexes(view_change);
+    return can_spare(away, barred) ? away : 0;
 }
 
 SourceSet barred_source_indexes(const ViewChangeState& view_change) {
