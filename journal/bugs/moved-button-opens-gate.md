@@ -4,6 +4,6 @@
 
 **Cause.** Only the opening of a question guarded against that.
 
-**Fix.** The page watches where its buttons are, and asks if one has not stood still and uncovered for 0.6 s. Ignoring the tap was rejected, since a stream of events would then bar a true "close".
+**Fix.** The page watches where its buttons are, and asks if one has not stood still and uncovered for 0.6 s. Ignoring the tap was rejected, since a stream of events would then bar a true "close". The tester of this fix found that the second half of a double tap then dismissed the question, so both answers now wait.
 
 **Test.** `test_moving_buttons.py`.

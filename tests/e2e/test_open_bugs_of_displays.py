@@ -41,3 +41,13 @@ def test_a_siren_is_not_wanted_closed_once_its_zones_gates_have_moved(site, brow
     await_text(browser, row(4), "siren-4")
     promise(not browser.execute_async_script("""import("./units.js")
         .then(({ unitWith, wantedOf }) => arguments[0](wantedOf(unitWith(4))));"""))
+
+
+def test_a_zones_sound_does_not_hide_a_gates_failed_close(site):  # noqa: F811
+    def last():
+        return site[1].call("GET", "/v1/nodes", target=2).json.get("last_command") or {}
+
+    report(site[2], site[1].send("close", targets=2, wait="accepted")["index"], "failed")
+    eventually(lambda: last().get("receipt") == "failed")
+    site[1].log(site[1].send("sound", targets="zone:west", wait="accepted")["index"])
+    promise(last().get("receipt") == "failed")
