@@ -48,6 +48,12 @@ Older topics say *parcel* for message, *piece* for fragment, *mark* for watermar
 | [Packing short commands](packing.md) | Commands wait for company only in a busy or waking mesh. At 100 a second, p99 fell from 130 s to 2.5. |
 | [Proofs in a frame that is already full](proofs.md) | A signature where it is free, and else a MAC of five bytes for each target. Eight were too slow. |
 | [Countermands](countermands.md) | They are derived from the saved book, and logged alone where no urgent entry carries them. |
+| [Which of two commands is the older](order-in-doubt.md) | In doubt, only "open" and "stop" are cancelled. A rule without words failed on sirens. |
+| [Dating a request to a frozen console](frozen-arrivals.md) | By its first bytes, whatever follows them. |
+| [An order to go on has its own ballot](go-on-own-ballot.md) | It is dropped whole if it lapses. |
+| [Showing that a later view comes from ours](sittings.md) | Each view names its last eight sittings. |
+| [Proofs in a successor](inherited-proofs.md) | Signatures carry over, and MACs do not. |
+| [What `provision` must have done](roster-tools-end-with-zero.md) | A zone awaits its units first. A change of key at each retirement was undone. |
 | [Keeping how a command ended](endings.md) | Eight bytes outlast the book, so that an expired or cancelled command is never sent later. |
 | [Late signatures](late-signatures.md) | At a swap, a console signs for the commands whose MACs the new unit cannot check. |
 

@@ -6,14 +6,16 @@ Three that promised a wrong answer were real, and are fixed: [a late start betwe
 
 ## Left by the cures after 3.0.0
 
-- Two nodes whose gaps complete each other may wait for ever if no whole log is left, since each doubts what lies before its last gap (`GapFiller::doubts`). That would be a regression.
-- A stray in another view that is not yet shunned can pass notices, and its checkpoint can be adopted. Seen once each, also on 3.0.0: a drill's forgotten card in a later view stopped the restored mesh, and one with a shorter log never halted.
 - Seen once: a voter's disk that was 14 `go-on`s old never rejoined a mesh of three. `resumptions_max` is 8.
-- `revoke` removes seats whoever is left. `sign-off` at a cut-off console ignores `vote_needed`. With no console admitted, a dead voter shows after about 105 s.
+- `sign-off` at a cut-off console ignores `vote_needed`.
 - `act`: going back past 64 cursors and 256 outcomes may replay an old "close". A timed "close" of unknown wait may come early after a power cut. A JSON "stop" with `start_s` waits.
 - A retry that is sent whole by a console which lacks its countermand is `overridden` at all its targets.
 - A console that started at the present can probably never take or release a subject. `urgent=` with no value is true over HTTP.
 - A unit may be named "Node 4", as nameless unit 4 is shown. A roster's `Name` wins over `Unit name`, and a column `zone 2` is ignored.
+- The story of two logs whose gaps complete each other passes by radio even without its cure, so the radio may serve doubted entries. The fault search's copied field did not fail in 16 seeds without sittings.
+- An empty unit that follows a stray and then starts over keeps the stray's notices.
+- A retry that its key's date has stopped is not logged as stopped, so the first console can return and send it. That was seen, and has no test.
+- A shared command may be confirmed before a second topic's first start. `open gate-3=ten` may open other gates at once. An urgent "stop" to a zone may cancel its gates' queued "close".
 
 ## Faults that nobody has combined
 
