@@ -23,6 +23,12 @@ bool has_answered(const Answers& answers, VoterIndex voter_index, std::uint64_t 
     const auto answer = answers.find(voter_index);
     return answer != answers.end() && answer->second.ballot.round >= round;
 }
+const std::optional<Proposal>& proposal_to_weigh(const ViewChangeState& view_change,
+                                                 const Proposal* adopted) {
+    const bool is_past_view = view_change.proposal() || (adopted != nullptr && adopted->decision.goes_on);
+    return is_past_view ? view_change.proposal() : view_change.proposal_of_view();
+}
+
 }  // namespace
 
 bool Rounds::is_in_round(VoterIndex voter_index, std::uint64_t round) const {
@@ -143,10 +149,7 @@ std::optional<Decision> Rounds::choose_decision(Ballot ballot, bool rests_on_dis
     }
     // The voters may have forgotten that they chose it. Adopting any proposal is safe, but only one that can
     // be filled will ever be accepted.
-    const ViewChangeState& view_change = common_.view_change;
-    const bool is_past_view = view_change.proposal() || (adopted != nullptr && adopted->decision.goes_on);
-    if (const std::optional<Proposal>& heard =
-            is_past_view ? view_change.proposal() : view_change.proposal_of_view();
+    if (const std::optional<Proposal>& heard = proposal_to_weigh(common_.view_change, adopted);
         rests_on_disks && heard && (adopted == nullptr || heard->ballot > adopted->ballot)) {
         if (timeline.can_fill(heard->decision)) {
             adopted = &*heard;
