@@ -259,3 +259,4 @@ Each was read by someone who had not written it.
 | offline `provision` in tests says `--unawaited`; the audit has lost the excuse `may_follow_urgent` | as strict or stricter, but two tests no longer start an id that was brought back offline |
 | `CountermandModel` with plain keys sends only "open" | **weaker, and not restored.** With other words it fails at seed 63: an older command that only `waited_s` dates follows the urgent one, as in 3.0.0 |
 | `test_stalled_requests.py` | **weaker:** a routine command from the middle of a pipeline no longer expires by doubt, unless it is "open" or "stop" |
+| `RevocationStory.TheKeyWaitsUntil…` kills its node after the seat has gone | it had asserted the bug, and still catches its mutation. It no longer has a voter that missed commands |
