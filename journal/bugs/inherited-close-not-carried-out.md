@@ -4,6 +4,4 @@
 
 **Cause.** A successor has none of the old keys, so it called every inherited entry `unproven`.
 
-**Fix.** Its bundles [say which were authentic](../inherited-proofs.md).
-
-**Test.** `test_a_successor_keeps_what_its_source_could_prove_and_bars_an_old_open` and `InheritedProofs.*`.
+**Open.** [A fix](../inherited-proofs.md) was undone, since it [replayed old commands](successor-replays-old-commands.md). `test_a_successor_offers_the_close_that_its_gate_had_yet_to_carry_out` is expected to fail.

@@ -58,10 +58,6 @@ json mesh_to_json(const Bundle& bundle) {
                                    {"hash", hex_name(bundle.config.inheritance.hash)},
                                    {"forged", bundle.config.inherited_forged},
                                    {"roster", former_roster_to_json(bundle.config.former_roster)}};
-        if (const InheritedProofs& proofs = bundle.config.inherited_proofs; proofs.checked_by) {
-            document["predecessor"]["proofs"] = {{"checked_by", *proofs.checked_by},
-                                                 {"doubted", proofs.doubted}};
-        }
     }
     return document;
 }
@@ -87,9 +83,6 @@ Bundle mesh_from_json(const json& document) {
         bundle.config.inheritance = {before->at("entries").get<LogIndex>(),
                                      from_hex<LogHash>(before->at("hash"))};
         bundle.config.inherited_forged = before->value("forged", std::vector<LogIndex>{});
-        if (const auto proofs = before->find("proofs"); proofs != before->end()) {
-            bundle.config.inherited_proofs = {proofs->at("checked_by").get<NodeId>(), proofs->at("doubted")};
-        }
         if (before->contains("roster")) {
             bundle.config.former_roster = former_roster_from_json(before->at("roster"));
         }

@@ -7,7 +7,6 @@
 #include "cli/operate/log_file.h"
 #include "cli/operate/log_source.h"
 #include "core/base/names.h"
-#include "core/service/proof/inherited_proofs.h"
 #include "core/service/read/transfer.h"
 #include "field/naming.h"
 #include "field/provision.h"
@@ -76,7 +75,6 @@ Settings settings_of(const NodeTarget& node) {
 LogExtent inherit_log(const NodeTarget& node, Bundle& mesh, MeshId heir, LogExport& copy, Output& output) {
     std::optional<LogChain> chain;
     std::vector<LogIndex> overridden;
-    ProofGatherer proofs{log_extent(node).node};
     const LogExtent extent =
         read_log(node, {.from = 1, .stale = true}, output, [&](const LogLine& line, LogIndex newest) {
             if (!chain) {
@@ -84,7 +82,6 @@ LogExtent inherit_log(const NodeTarget& node, Bundle& mesh, MeshId heir, LogExpo
                 mesh.predecessor = line.mesh;
             }
             chain->add(line.entry);
-            proofs.add(line.entry);
             if (line.entry.verdict == Verdict::forged) {
                 mesh.config.inherited_forged.push_back(line.entry.index);
             } else if (line.entry.verdict == Verdict::overridden) {
@@ -97,7 +94,6 @@ LogExtent inherit_log(const NodeTarget& node, Bundle& mesh, MeshId heir, LogExpo
             "that node's log is empty; for a new mesh with no history, use `emberline provision`");
     }
     mesh.config.inheritance = chain->inheritance();
-    mesh.config.inherited_proofs = proofs.proofs();
     mesh.config.former_roster = read_past_zones(node);
     mesh.config.former_roster.overridden = std::move(overridden);
     return extent;

@@ -26,7 +26,7 @@ def test_after_a_successor_a_lost_holders_replacement_frees_its_sector(mesh, cli
         if node is not holder:
             cli("log", "import", heirs["log"], "--bundle", node.bundle, "--data", node.data)
             node.start()
-    assert hand(survivor, "take") == 1
+    assert hand(survivor, "take") == 4
 
     holder.start()  # any unit, with an empty disk and the bundle of that id
     assert hand(holder, "release") == 0

@@ -1,4 +1,4 @@
-"""Open bugs of exports and the timeline."""
+"""Open bugs of exports, successors and the timeline."""
 
 import uuid
 
@@ -7,7 +7,7 @@ from open_bug import open_bug, promise
 from small_cluster import rows_of
 from test_console_page_faults import boot
 from test_timeline import cells
-from test_true_records import run  # noqa: F401
+from test_true_records import gate_in_successor, run  # noqa: F401
 
 pytestmark = open_bug
 
@@ -29,3 +29,8 @@ def test_a_command_that_another_console_sent_is_in_the_timeline_once(mesh, run):
     heir.send("close", wait="delivered", retry_key=key)
     run("timeline", leaving.data, heir.data, "--out", "all.csv")
     promise(cells(rows_of(mesh.folder / "all.csv"), "command", "text") == [("close",)])
+
+
+def test_a_successor_offers_the_close_that_its_gate_had_yet_to_carry_out(mesh, cli):
+    gate = gate_in_successor(mesh, cli, b"close")
+    promise(gate.call("GET", "/v1/inbox", stale="true", follow="false").lines[0].get("text") == "close")

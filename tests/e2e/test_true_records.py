@@ -248,11 +248,10 @@ def test_a_logbook_with_no_notes_does_not_pass_for_its_consoles(lone_console, cl
     assert gaps_of(run, "relay.logbook", "console.logbook") == ""
 
 
-def test_a_successor_keeps_what_its_source_could_prove_and_bars_an_old_open(mesh, cli):
-    (source, other), gate = mesh.consoles, mesh.relays[0]
-    long = random.Random(1).randbytes(200)
-    for target, payload in (gate, b"close"), (source, long), (gate, long):
-        source.log(other.send(payload, targets=target.id, wait="accepted")["index"])
+def gate_in_successor(mesh, cli, *payloads):
+    source, gate = mesh.consoles[0], mesh.relays[0]
+    for payload in payloads:
+        source.log(source.send(payload, targets=gate.id, wait="accepted")["index"])
     old_mesh = source.status()["mesh"]
     for node in mesh.nodes:
         node.stop()
@@ -261,7 +260,13 @@ def test_a_successor_keeps_what_its_source_could_prove_and_bars_an_old_open(mesh
     gate.bundle, gate.data = mesh.folder / "heirs" / str(gate.id), mesh.folder / "data/heir"
     cli("log", "import", heirs["log"], "--bundle", gate.bundle, "--data", gate.data)
     gate.start()
-    log = eventually(lambda: len(log := gate.call("GET", "/v1/log", stale="true").lines) == 3 and log)
-    assert [line["authenticated"] for line in log] == [True, True, False]
-    assert all(line["before_installation"] for line in log)
-    assert gate.call("GET", "/v1/inbox", stale="true", follow="false").lines[-1]["newest_off_roster"] == 3
+    eventually(lambda: len(payloads) in [line.get("index") for line in gate.call("GET", "/v1/log", stale="true").lines])
+    return gate
+
+
+def test_a_successor_offers_no_command_that_a_long_one_had_superseded(mesh, cli):
+    gate = gate_in_successor(mesh, cli, b"open", b"close " + random.Random(1).randbytes(194))
+    assert all(line["before_installation"] for line in gate.call("GET", "/v1/log", stale="true").lines)
+    *entries, end = gate.call("GET", "/v1/inbox", stale="true", follow="false").lines
+    assert not entries
+    assert end["newest_off_roster"] == 2

@@ -26,12 +26,6 @@ struct Inheritance {
     bool operator==(const Inheritance&) const = default;
 };
 
-// A successor has none of the old keys, so it goes by what the node that gave the log had found.
-struct InheritedProofs {
-    std::optional<NodeId> checked_by;      // a successor of release 3.0.0 or before has nobody's word
-    std::map<LogIndex, LogIndex> doubted;  // first and last of each run in which no proof was found to hold
-};
-
 // Unicasts cost about as many frames in any mesh. Shared among fewer nodes than this, they cannot keep the
 // cost promise, so it is not worth making commands wait and noticing failures later.
 inline constexpr std::size_t thrifty_nodes_min = 130;
@@ -48,7 +42,6 @@ struct NodeConfig {
     std::vector<Founder> founders;
     Inheritance inheritance;
     std::vector<LogIndex> inherited_forged;  // those that were forged in the old mesh, rising
-    InheritedProofs inherited_proofs;
     RadioTiming radio;
     int provisioned_slowdown = 1;  // the bundle's, where `radio` has a simulated medium's
     std::size_t nodes_at_founding = 0;

@@ -1,7 +1,5 @@
 #include "core/service/read/judge.h"
 
-#include "core/service/proof/inherited_proofs.h"
-
 namespace emberline::service {
 
 Reading Judge::read(Instant now, LogIndex index, const Interest& interest) const {
@@ -58,10 +56,6 @@ Freshness Judge::freshness(Instant now, const Entry& entry) const {
 // may be missing must hold its reader up. Only in that spell is the arithmetic done here.
 std::optional<ProofCheck> Judge::proof_check(const Entry& entry) const {
     std::optional<ProofCheck> check = from_.verifier.check_of(entry, from_.log);
-    if (check && entry.index <= from_.config.inheritance.entries && run_check(*check) == Finding::unproven &&
-        was_authentic(from_.config.inherited_proofs, entry)) {
-        return Finding::authentic;
-    }
     if (check && is_running() && from_.roster.watch().may_lack_some()) {
         check = run_check(*check);
         if (std::get<Finding>(*check) == Finding::unknown) {
