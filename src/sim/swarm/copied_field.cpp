@@ -57,7 +57,13 @@ public:
           random_(Seed{seed}),
           sides_(draw_sides(random_, seed)),
           mesh_(sides_.scenario, {{.transport = options.transport}}) {
-        mesh_.on_air = [this](const AirRecord& record) { result_.fingerprint += digest_of(record.frame); };
+        mesh_.on_air = [this](const AirRecord& record) {
+            result_.fingerprint += digest_of(record.frame);
+            if (are_cards_back_) {
+                std::ranges::for_each(sides_.sound, [&](NodeId node) { follow_view(node); });
+                std::ranges::for_each(sides_.strays, [&](NodeId node) { follow_view(node); });
+            }
+        };
     }
 
     void run() {
@@ -90,6 +96,26 @@ private:
         }
     }
 
+    // A stray with no entry of its own may rejoin. The real checker compares hashes, which cover its past.
+    void follow_view(NodeId node) {
+        SimulatedHost& host = mesh_.host(node);
+        if (!host.is_up()) {
+            return;
+        }
+        const Membership& view = host.order().membership();
+        const bool is_real = &host.agreement() == &real_;
+        const auto first = is_real_view_.try_emplace({view.number, view.lineage.view, view.start}, is_real);
+        if (is_real || !first.first->second) {
+            return;
+        }
+        host.answer_to(real_);
+        for (const auto& [label, command] : mesh_.submitted()) {
+            if (command.console == node && !command.refusal && !command.accepted_at) {
+                real_.submitted(node, command.digest, command.at);
+            }
+        }
+    }
+
     void mend_cuts() {
         mesh_.heal();
         if (!sides_.meet_by_radio) {
@@ -110,9 +136,7 @@ private:
     }
 
     void send_to(const std::vector<NodeId>& nodes, NodeId console) {
-        // Strays with no command of their own may rightly rejoin, which the drill's checker would not allow.
-        const std::size_t count =
-            console == sound_console && random_.chance(0.3) ? 0 : draw_count(random_, 1, 60);
+        const std::size_t count = random_.chance(0.3) ? 0 : draw_count(random_, 1, 60);
         const LogIndex goal = mesh_.host(console).agreement().final_count() + count;
         for (std::size_t sent = 0; sent < count; ++sent) {
             submit(console);
@@ -159,6 +183,7 @@ private:
             mesh_.host(node).disk().folder = cards_.at(node);
             mesh_.host(node).answer_to(real_);
         }
+        are_cards_back_ = true;
         switch_on(sides_.sound);
         send_to(sides_.sound, sound_console);
     }
@@ -230,6 +255,8 @@ private:
     Agreement real_;  // the simulation's own goes on with the drill
     Mesh mesh_;
     std::map<NodeId, SimulatedFolder> cards_;
+    std::map<std::tuple<ViewNumber, std::uint16_t, Stamp>, bool> is_real_view_;  // by who was first in it
+    bool are_cards_back_ = false;
     bool has_wiped_ = false;
 };
 
