@@ -2,6 +2,7 @@
 #include "core/replica/log/log_records.h"
 #include "sim/carriers.h"
 #include "sim/swarm/swarm.h"
+#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -72,6 +73,18 @@ protected:
         mesh.boot(unit);
     }
 
+    void meet_a_late_starter() {
+        send(3);
+        mesh.crash(gateway);
+        add_views(2);
+        empty(gateway);
+        mesh.call(gateway, [](Node& at, Instant now) { ASSERT_TRUE(at.start_at_present(now)); });
+        mesh.run_for(meeting - mesh.now());
+        const LogIndex end = mesh.status(outpost).tip.index;
+        mesh.call(gateway, [&](Node& at, Instant) { ASSERT_FALSE(at.hash_at(end)); });
+        ASSERT_LT(mesh.status(outpost).view, mesh.status(gateway).view);
+    }
+
     void expect_only_the_outpost_to_halt() {
         mesh.run_for(meeting - mesh.now());
         const NodeStatus before = mesh.status(console);
@@ -126,6 +139,24 @@ TEST_P(Outpost, OneWhoseLogLeadsIntoTheMeshsLaterViewRejoins) {
     ASSERT_LT(mesh.status(outpost).view, mesh.status(console).view);
     mesh.host(outpost).answer_to(real);
     EXPECT_TRUE(makes_progress(mesh, 3min));
+}
+
+TEST_P(Outpost, ItRejoinsThoughItsOnlyPeerHasStartedAtThePresent) {
+    hold_drill([] {});
+    meet_a_late_starter();
+    mesh.host(outpost).answer_to(real);
+    mesh.run_for(4min);
+    EXPECT_FALSE(mesh.status(outpost).halted);
+    EXPECT_EQ(mesh.status(outpost).delivered, mesh.status(console).delivered);
+}
+
+TEST_P(Outpost, OpenBugAStrayHaltsThoughItsOnlyPeerHasStartedAtThePresent) {
+    hold_drill([&] { send(1); });
+    meet_a_late_starter();
+    const LogIndex delivered = mesh.status(outpost).delivered;
+    mesh.run_for(4min);
+    EXPECT_EQ(mesh.status(outpost).delivered, delivered);
+    expect_open_bug([&] { EXPECT_TRUE(mesh.status(outpost).halted); });
 }
 
 TEST_P(Outpost, ADrillsEventDoesNotReachTheConsole) {

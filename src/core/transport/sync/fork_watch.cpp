@@ -71,7 +71,7 @@ void ForkWatch::watch(Instant now, NodeId node, Stray& stray) {
     }
     if (now < stray.prevails_until && !order_works(now)) {
         if (stray.has_other_sitting && !stray.has_other_founding && !stray.differs_at &&
-            stray.agrees_through >= log_.tip().index && peer(node).view > present_.view) {
+            stray.tip >= log_.tip().index && peer(node).view > present_.view) {
             set_yielding(true);
         } else {
             log_.halt_for(node, stray.differs_at.value_or(log_.tip().index));
@@ -221,9 +221,6 @@ void ForkWatch::compare_logs(Instant now, const Origin& origin, const Claim& cla
          (is_behind ? tips == Match::same : (tips == Match::same || has_answered) && !order_works(now)))) {
         stray.has_other_view = false;
     }
-    if (tips == Match::same || has_answered) {
-        stray.agrees_through = tips == Match::same ? claim.tip.index : disputed.index;
-    }
     if (dispute == Match::same && is_behind) {
         owed_answers_[origin.node] = disputed;
     }
@@ -237,6 +234,7 @@ void ForkWatch::compare_logs(Instant now, const Origin& origin, const Claim& cla
 void ForkWatch::hear_claim(Instant now, const Origin& origin, const Claim& claim) {
     Stray stray = known(origin.node);
     peers_[origin.node].view = origin.view;
+    stray.tip = claim.tip.index;
     stray.has_other_founding = are_two_foundings(claim.founding, order_.membership().lineage.founding);
     // An order to go on says itself which side is the mesh, and whose logs lead there.
     if (is_apart(origin.node)) {

@@ -17,8 +17,9 @@ namespace emberline {
 // shows that the difference is gone.
 //
 // Which side is the mesh shows in whose order works without the other. A node gives way only if its own order
-// stands and the other's works. It then halts, or starts over if it has delivered nothing. If its log leads
-// into the other's, and its view is the earlier, it yields: it follows the other as if it had merely lagged.
+// stands and the other's works. It then halts, or starts over if it has delivered nothing. If its view is the
+// earlier, and its log is neither longer nor shown to differ, it yields: it follows the other as if it had
+// merely lagged. Its refill then checks its past, which a peer that lacks those entries cannot.
 class ForkWatch {
 public:
     // A shorter log cannot see that it differs from a longer one, so a node that shuns says why. One that is
@@ -78,7 +79,7 @@ private:
         bool has_other_sitting = false;
         bool has_other_view = false;
         std::optional<LogIndex> differs_at;
-        std::optional<LogIndex> agrees_through;
+        LogIndex tip = 0;
         std::optional<Instant> prevails_until;  // its order works, and would be reason to halt
     };
 
