@@ -1,5 +1,6 @@
 """Open bugs of exports, successors and the timeline."""
 
+import shutil
 import uuid
 
 from live_mesh import eventually
@@ -34,3 +35,17 @@ def test_a_command_that_another_console_sent_is_in_the_timeline_once(mesh, run):
 def test_a_successor_offers_the_close_that_its_gate_had_yet_to_carry_out(mesh, cli):
     gate = gate_in_successor(mesh, cli, b"close")
     promise(gate.call("GET", "/v1/inbox", stale="true", follow="false").lines[0].get("text") == "close")
+
+
+def test_install_doubts_a_unit_whose_data_folder_has_moved(mesh, cli, run):  # noqa: F811
+    console, relay = mesh.consoles[0], mesh.relays[0]
+    relay.log(console.send("heard")["index"])
+    old_mesh = relay.status()["mesh"]
+    relay.stop()
+    console.send("never heard", wait="delivered")
+    console.stop()
+    cli("successor", "nodes.csv", "--out", "heirs", "--bundle", relay.bundle, "--data", relay.data,
+        "--abandon-mesh", old_mesh)
+    bundle = shutil.copytree(console.bundle, mesh.folder / "unit/bundle")
+    console.data.rename(mesh.folder / "moved")
+    promise(run("install", f"heirs/{console.id}", "--to", bundle).returncode != 0)
