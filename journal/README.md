@@ -52,7 +52,7 @@ Older topics say *parcel* for message, *piece* for fragment, *mark* for watermar
 | [Dating a request to a frozen console](frozen-arrivals.md) | By its first bytes, whatever follows them. |
 | [An order to go on has its own ballot](go-on-own-ballot.md) | It is dropped whole if it lapses. |
 | [Showing that a later view comes from ours](sittings.md) | Each view names its last eight sittings. |
-| [Proofs in a successor](inherited-proofs.md) | Signatures carry over, and MACs do not. |
+| [Proofs in a successor](inherited-proofs.md) | They were built and undone, since they replayed old commands. |
 | [What `provision` must have done](roster-tools-end-with-zero.md) | A zone awaits its units first. A change of key at each retirement was undone. |
 | [Keeping how a command ended](endings.md) | Eight bytes outlast the book, so that an expired or cancelled command is never sent later. |
 | [Late signatures](late-signatures.md) | At a swap, a console signs for the commands whose MACs the new unit cannot check. |

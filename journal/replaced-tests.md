@@ -260,3 +260,5 @@ Each was read by someone who had not written it.
 | `CountermandModel` with plain keys sends only "open" | **weaker, and not restored.** With other words it fails at seed 63: an older command that only `waited_s` dates follows the urgent one, as in 3.0.0 |
 | `test_stalled_requests.py` | **weaker:** a routine command from the middle of a pipeline no longer expires by doubt, unless it is "open" or "stop" |
 | `RevocationStory.TheKeyWaitsUntil…` kills its node after the seat has gone | it had asserted the bug, and still catches its mutation. It no longer has a voter that missed commands |
+| an event's way to a console that cannot be admitted | **looser** on real processes, where 5 s became the usual patience. A story demands 5 s, from 10 s after the console's boot |
+| the fault search's drill always had a command, after nine seeds failed | wrong, and undone by its second reader. A stray that rejoins is now checked against the real log, and that check had no second reader |
