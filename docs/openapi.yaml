@@ -309,6 +309,7 @@ paths:
                   after: {type: integer, format: int64, description: The end of this console's log at that time.}
                   console: {type: integer}
                   ticket: {type: integer, format: int64}
+                  try_hash: {type: integer, format: int64}
                   text: {type: string}
                   targets: {type: string, description: In words.}
                   subject: {type: string}
@@ -515,6 +516,7 @@ components:
         if_quiet_since: {type: integer, format: int64, nullable: true}
         proof: {type: string, nullable: true, enum: [none, signature, macs, in_pack, null], description: "Null until it is stamped."}
         retry_key: {type: string}
+        try_hash: {type: integer, format: int64, description: "Whichever console sends it, its entry's `retry_tag` has the same low 30 bits."}
         time: {type: string, format: date-time, nullable: true, description: "When it was submitted, by this machine's clock; after a restart, when it was stamped."}
         expiry_s: {type: number, nullable: true, description: "Null for `never`."}
         text: {type: string}

@@ -4,4 +4,6 @@
 
 **Cause.** `require_none_lost_elsewhere` takes a missing folder, or an empty `last-data-folder`, for one with no log.
 
-**Open.** No fix has been tried: moving the folder is also how an operator gives its entries up. `test_install_doubts_a_unit_whose_data_folder_has_moved` is expected to fail.
+**Fix.** A missing folder is "cannot tell". An operator gives the entries up by leaving an empty folder there.
+
+**Test.** `test_install_doubts_a_unit_whose_data_folder_has_moved`.

@@ -2,6 +2,8 @@
 
 **Found by** the tester of the roster's fixes. A roster may no longer have such a zone, but a target may.
 
-**Cause,** as read. A name's dashes count as spaces.
+**Cause.** A name's dashes count as spaces.
 
-**Open.** No fix has been tried. `test_a_target_keeps_its_minus_sign` is expected to fail.
+**Fix.** The roster's rule, `minus_sign_fault`, now also refuses a target, a filter and a name to revoke.
+
+**Test.** `test_a_minus_sign_in_a_target_is_not_dropped`.

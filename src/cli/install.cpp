@@ -49,7 +49,8 @@ std::optional<NodeConfig> require_no_lost_entries(const InstallOptions& options,
     } catch (const InputError& error) {
         throw InputError(fmt::format(
             "cannot tell whether this unit has entries that the successor lacks: {}. That takes a stopped "
-            "node, and the successor's log beside the bundle. To go ahead unchecked, move {} aside",
+            "node, and the successor's log beside the bundle. To go ahead unchecked, move the files in {} "
+            "aside",
             error.what(), data.string()));
     }
     if (differs_at) {
@@ -58,7 +59,7 @@ std::optional<NodeConfig> require_no_lost_entries(const InstallOptions& options,
             fmt::format(
                 "THIS UNIT HAS ANOTHER HISTORY: it ends at entry {}, and differs from the successor's "
                 "at or before entry {}.\nNothing was done. Export its log. To give its side up, "
-                "move {} aside, and run this again",
+                "move the files in {} aside, and run this again",
                 last, *differs_at, printable(data.string())));
     }
     if (newest > std::max(last, inherited)) {
@@ -67,7 +68,8 @@ std::optional<NodeConfig> require_no_lost_entries(const InstallOptions& options,
             fmt::format(
                 "ENTRIES {} TO {} WOULD BE LOST: this unit was still fetching the log up to there, and "
                 "the successor lacks them.\nNothing was done. Let it catch up beside the other "
-                "survivors, and make the successor again, from this unit. To give them up, move {} "
+                "survivors, and make the successor again, from this unit. To give them up, move the files in "
+                "{} "
                 "aside, and run this again",
                 inherited + 1, newest, printable(data.string())));
     }
@@ -76,7 +78,7 @@ std::optional<NodeConfig> require_no_lost_entries(const InstallOptions& options,
             ExitCode::negative,
             fmt::format("ENTRIES {} TO {} WOULD BE LOST: this unit has them, and the successor does not.\n"
                         "Nothing was done. Make the successor again, from this unit. To give them up, move "
-                        "{} aside, and run this again",
+                        "the files in {} aside, and run this again",
                         inherited + 1, last, printable(data.string())));
     }
     return owner;
@@ -88,16 +90,25 @@ void require_none_lost_elsewhere(const InstallOptions& options, const std::files
     if (!is_in_predecessor_of(options.source, options.folder)) {
         return;
     }
-    if (const std::optional<std::filesystem::path> data = last_data_folder(options.folder)) {
-        if (*data != beside) {
-            require_no_lost_entries(options, *data, output);
+    const std::filesystem::path noted = last_data_folder(options.folder).value_or("");
+    if (exists(noted)) {
+        if (noted != beside) {
+            require_no_lost_entries(options, noted, output);
         }
-    } else if (has_been_started(options.folder) && !exists(beside) && kept_data_folders(beside).empty()) {
+        return;
+    }
+    const std::filesystem::path data = noted.empty() ? beside : noted;
+    const bool is_beside = noted.empty() ? exists(beside) : owner_of_data(beside, options.folder).has_value();
+    const auto is_its = [&](const std::filesystem::path& kept) {
+        return read_seal_copy(kept).value().mesh == read_bundle(options.source).predecessor;
+    };
+    if (has_been_started(options.folder) && !is_beside &&
+        std::ranges::none_of(kept_data_folders(beside), is_its)) {
         throw InputError(fmt::format(
             "cannot tell whether this unit has entries that the successor lacks: its node has run, but {0} "
             "does not exist. Make that a link to its data folder. To go ahead unchecked, make it an empty "
             "folder",
-            printable(beside.string())));
+            printable(data.string())));
     }
 }
 

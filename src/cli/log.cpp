@@ -113,7 +113,7 @@ void add_export(Command command) {
             output.note("A relay keeps no times of day and no receipts. For those, export at a console.");
         }
         // A folder that has lost all looks like that of a mesh with no command yet.
-        const bool is_unsure = log.is_lagging() || (count == 0 && !log.is_caught_up);
+        const bool is_unsure = log.is_lagging() || log.is_salvaged || (count == 0 && !log.is_caught_up);
         const bool lacks_end = is_unsure || log.known >= log.first + count;
         const bool complete = log.first == 1 && !lacks_end;
         const char* const doubt = is_unsure ? ". The mesh may have more: export at another node."
@@ -136,6 +136,7 @@ void add_import(Command command) {
     command.option("--data", options.data, "Its data folder; made if missing").required();
     command.on_run([&options](Output& output) {
         StoppedNode folder{options.bundle, options.data};
+        folder.require_sound();
         const std::uint64_t count = import_log(options.file, folder, output);
         output.result(
             {{"entries", count}},
@@ -162,6 +163,7 @@ ExitCode start_at_present(const LateStartOptions& options, Output& output) {
     }
     if (node.bundle()) {
         StoppedNode folder{*node.bundle(), node.data()};
+        folder.require_sound();
         if (folder.bundle.config.role == Role::console) {
             throw CommandFailure(ExitCode::negative,
                                  "A console must be running for this: only the mesh can tell it whether it "

@@ -108,7 +108,8 @@ std::vector<std::string> find_alarms(const NodeFacts& facts, const NodeStatus& s
     if (const std::optional<Entry>& command = troubles.unproven_command) {
         alarms.push_back(fmt::format(
             "This unit cannot check its last command, entry {}, which was proved only to the unit that it "
-            "replaces. So it has not obeyed it. Switch console {} on, or give the command anew.",
+            "replaces. So it has not obeyed it. Switch console {} on, and undo any sign-off, or give the "
+            "command anew.",
             command->index, fmt::underlying(command->console)));
     }
     if (troubles.commands_lost) {

@@ -103,6 +103,10 @@ void learn(const MeshRecords& records, Register& known) {
     }
     const RosterLog roster = coming_roster(records, known);
     known.names = roster.directory();
+    // Or an old copy would take such an id for a new one, and bring it back.
+    for (const NodeId id : roster.retired()) {
+        known.roles.try_emplace(id, Role::relay);
+    }
     known.retired.clear();
     std::ranges::copy_if(std::views::keys(known.roles), std::inserter(known.retired, known.retired.end()),
                          [&](NodeId id) { return roster.holder(id).is_retired; });
@@ -203,7 +207,7 @@ void order_labels(const Roster& roster, bool renames, const MeshRecords& records
 void order_retirements(std::vector<NodeId> ids, const MeshRecords& records, Register& known) {
     const RosterLog coming = coming_roster(records, known);
     for (const NodeId id : ids) {
-        if (!known.roles.contains(id)) {
+        if (!all_ids(known).contains(id)) {
             throw InputError(fmt::format("this mesh has no node {}", fmt::underlying(id)));
         }
     }

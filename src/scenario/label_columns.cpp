@@ -103,12 +103,8 @@ std::vector<std::string> parse_zones(std::string_view list) {
                 fmt::format("names the zone {}: part zones with a plain ';', and leave out commas and '{}'",
                             in_quotes(trimmed(cell)), zone_prefix));
         }
-        // A name's dashes count as spaces, so "Level -1" would be the zone "Level 1".
-        static const boost::regex minus_sign{"(^|[-_\\s]|\u00a0)(-|\uff0d)\\d"};
-        if (boost::regex_search(cell, minus_sign)) {
-            throw InputError(fmt::format(
-                "names the zone {}, whose minus sign would be lost: write it as a word, or write {}",
-                in_quotes(trimmed(cell)), in_quotes(zone)));
+        if (const std::optional<std::string> fault = minus_sign_fault(cell)) {
+            throw InputError("names the zone " + *fault);
         }
         zones.insert(zone);
     }

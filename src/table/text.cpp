@@ -4,6 +4,9 @@
 
 #include <boost/algorithm/hex.hpp>
 #include <boost/locale/utf.hpp>
+#include <boost/regex.hpp>
+
+#include "core/base/short_text.h"
 
 namespace emberline {
 namespace {
@@ -52,6 +55,15 @@ std::string printable(std::string_view text) {
 std::string in_quotes(std::string_view text) {
     return fmt::format("\"{}{}\"", printable(text.substr(0, quoted_bytes_max)),
                        text.size() > quoted_bytes_max ? "..." : "");
+}
+
+std::optional<std::string> minus_sign_fault(std::string_view name) {
+    static const boost::regex minus_sign{"(^|[-_:\\s]|\u00a0)(-|\uff0d)\\d"};
+    if (!boost::regex_search(name.begin(), name.end(), minus_sign)) {
+        return std::nullopt;
+    }
+    return fmt::format("{}, whose minus sign would be lost: write it as a word, or write {}",
+                       in_quotes(trimmed(name)), in_quotes(plain_name(name)));
 }
 
 }  // namespace emberline

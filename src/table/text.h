@@ -33,4 +33,7 @@ template <typename T>
 // For a message: printable, in quotes, and cut short if long.
 [[nodiscard]] std::string in_quotes(std::string_view text);
 
+// A name's dashes count as spaces, so "Level -1" would be "Level 1". Gives the end of a sentence about that.
+[[nodiscard]] std::optional<std::string> minus_sign_fault(std::string_view name);
+
 }  // namespace emberline

@@ -142,6 +142,12 @@ void check_choice(const GoOnOptions& options, const nlohmann::json& status) {
             "this node would become the only voter, and cannot, since it started at the present: "
             "ask a node that has the whole log");
     }
+    if (status.at("view") == 0 && status.at("newest_index") > status.at("inherited")) {
+        throw InputError(fmt::format(
+            "this node has lost its records, so going on would give up its {} entries: ask a node that has "
+            "kept its disk. If none is left, stop this one, and start a successor from its log",
+            status.at("newest_index").dump()));
+    }
     if (can_fork(options.gone, status) && do_most_voters_answer(status)) {
         const std::vector<NodeId> missing = missing_voters(status);
         throw InputError(fmt::format(

@@ -31,6 +31,9 @@ std::vector<NodeId> ids_of(const RevokeOptions& options, const Register& known, 
                 fmt::format("this register may be an old copy, in which {} is another unit: give an id",
                             in_quotes(unit)));
         }
+        if (const std::optional<std::string> fault = minus_sign_fault(unit)) {
+            throw InputError("cannot revoke " + *fault);
+        }
         if (!id && is_name_moving(unit, records, known)) {
             throw InputError(
                 fmt::format("a change that is not yet in force at this console takes the name {} from its "

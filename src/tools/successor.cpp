@@ -89,6 +89,10 @@ LogExtent inherit_log(const NodeTarget& node, Bundle& mesh, MeshId heir, LogExpo
             }
             copy.add(line, newest);
         });
+    if (!chain && extent.known > 0 && extent.is_running) {
+        throw InputError(
+            "that node has delivered none of the entries that it knows of; stop it, and give --bundle too");
+    }
     if (!chain) {
         throw InputError(
             "that node's log is empty; for a new mesh with no history, use `emberline provision`");

@@ -30,12 +30,6 @@ def test_a_retirement_alone_takes_the_key_from_its_unit(field):  # noqa: F811
     promise(field.base.status()["orders"]["key"] > 0)
 
 
-def test_a_target_keeps_its_minus_sign(field):  # noqa: F811
-    field.rows[field.gate.id] = "gate,east-gate,Level 1"
-    field.change("--rename")
-    promise(field.base.call("POST", "/v1/commands", b"open", targets="zone:Level -1", wait="queued").status == 400)
-
-
 def test_a_retired_id_is_awaited_though_it_has_had_two_bundles(field):  # noqa: F811
     field.change("--retire", field.gate.id)
     field.provision("--replace", field.gate.id, "--unawaited", code=4)

@@ -358,6 +358,9 @@ def test_a_successor_is_not_installed_unasked_on_a_unit_with_a_longer_log(mesh: 
     console.stop()
     assert "ENTRIES 2 TO 2 WOULD BE LOST" in install(console, code=1)
     console.data.rename(tmp_path / "given-up")
+    if config == "sound":
+        assert "cannot tell" in install(console, code=2)
+        console.data.mkdir()
     install(console)
 
 

@@ -8,7 +8,6 @@ from pathlib import Path
 
 import pytest
 from live_mesh import LiveMesh, eventually, private_address
-from test_open_bugs import open_bug, setting_the_scene
 from test_roster_changes import MACED, PENDING, Cli, Field, reached
 
 KEY = "9f1c2d3e-aaaa-4bbb-8ccc-000000000001"
@@ -92,15 +91,30 @@ def test_a_restored_register_puts_a_unit_in_its_zone_that_only_a_bundle_has_list
     assert reached(field.base, "zone:north") == [4, 5]
 
 
-@open_bug("a register learns no id from an amendment")
 def test_a_restored_register_retires_a_unit_that_was_added_and_is_not_on(field: Field) -> None:
-    with setting_the_scene():
-        backup = (field.folder / "mesh.json").read_bytes()
-        field.rows[8] = "gate,new-gate,south"
-        field.change()
-        (field.folder / "mesh.json").write_bytes(backup)
-        field.revoke("--update-register")
-    field.change("--retire", 8)
+    backup = (field.folder / "mesh.json").read_bytes()
+    field.rows[8] = "gate,new-gate,south"
+    field.change()
+    (field.folder / "mesh.json").write_bytes(backup)
+    field.revoke("--update-register")
+
+    def awaited() -> list[int]:
+        return [receipt["target"] for receipt in field.base.send("close", targets="zone:south")["receipts"]]
+
+    assert awaited() == [6, 8]
+    for words in (("--retire", 8), ("--retire", 8), ()):
+        field.change(*words)
+        assert awaited() == [6]
+
+
+def test_a_minus_sign_in_a_target_is_not_dropped(field: Field) -> None:
+    field.rows[field.gate.id] = "gate,Gate 1,Level 1"
+    field.change("--rename")
+    for target in ("zone:Level -1", "Gate -1", "2,zone:level_-1"):
+        answer = field.base.call("POST", "/v1/commands", b"open", targets=target, wait="queued")
+        assert answer.status == 400 and b"minus sign" in answer.body
+    assert "minus sign" in field.cli("revoke", "Gate -1", "--data", field.base.data, code=2).stderr
+    assert reached(field.base, "zone:Level-1") == [field.gate.id]
 
 
 def test_an_export_at_a_console_that_is_catching_up_has_the_names_that_it_missed(field: Field) -> None:

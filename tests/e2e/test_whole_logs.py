@@ -223,8 +223,8 @@ def test_a_folder_that_was_mended_out_of_reach_exports_nothing_as_whole(
     running = cli("log", "export", "live.jsonl", "--data", console.data, "--stale", "--json", code=4)
     console.stop()
     stopped = cli("log", "export", "part.jsonl", "--data", console.data, "--bundle", console.bundle, "--json", code=4)
-    for part in (running, stopped):
-        assert (part["complete"], part["entries"], part["newest_index"]) == (False, 0, known)
+    for part, entries in ((running, 0), (stopped, known)):
+        assert (part["complete"], part["entries"], part["newest_index"]) == (False, entries, known)
 
 
 def test_an_empty_log_is_whole_at_a_node_that_has_caught_up(lone_console: LiveNode, cli: Any) -> None:

@@ -39,6 +39,19 @@ std::optional<std::string_view> LineReader::next() {
     return std::nullopt;
 }
 
+void LineReader::look_ahead(const std::function<void(std::string_view)>& on_line) {
+    const std::streampos place = file_.tellg();
+    if (place < 0) {
+        return;
+    }
+    for (const auto line = std::make_unique_for_overwrite<Buffer>();
+         file_.getline(line->data(), std::ssize(*line));) {
+        on_line(line->data());
+    }
+    file_.clear();  // next() meets any fault again
+    file_.seekg(place);
+}
+
 void LineReader::fail(std::string_view reason) const {
     throw InputError(fmt::format("{}, line {}: {}", path_.string(), number_, reason));
 }

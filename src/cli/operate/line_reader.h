@@ -3,6 +3,7 @@
 #include <array>
 #include <filesystem>
 #include <fstream>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string_view>
@@ -16,6 +17,8 @@ public:
 
     // It lasts until the next call. Nothing at the end.
     [[nodiscard]] std::optional<std::string_view> next();
+    // Shows the lines that next() has yet to give. A pipe shows none.
+    void look_ahead(const std::function<void(std::string_view)>& on_line);
     [[nodiscard]] double progress() const { return done_ / size_; }
     // Throws InputError, with the file's name and line.
     [[noreturn]] void fail(std::string_view reason) const;

@@ -144,6 +144,9 @@ void note_what_is_missing(const LogExtent& extent, const LogRange& range, Output
         output.note(
             fmt::format("This node was started at index {}, and lacks all earlier entries.", extent.first));
     }
+    if (extent.is_salvaged) {
+        output.note("This data folder has been damaged. These entries are whole, but it may have had more.");
+    }
     if (extent.known > extent.delivered) {
         output.note(
             fmt::format("This node {}: it has the log through index {}, of at least {}.",
@@ -164,7 +167,13 @@ LogExtent extent_in(const nlohmann::json& status) {
 }
 
 LogExtent extent_of(const SavedLog& log, const NodeConfig& config) {
-    return {config.id, log.first_index(), log.delivered(), log.newest(), true, config.role == Role::console};
+    return {.node = config.id,
+            .first = log.first_index(),
+            .delivered = log.delivered(),
+            .known = log.newest(),
+            .is_refilling = true,
+            .is_console = config.role == Role::console,
+            .is_salvaged = log.is_salvaged()};
 }
 
 // A busy node is always a write behind what it knows. One that cannot write stays behind.

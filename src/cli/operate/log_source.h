@@ -29,6 +29,7 @@ struct LogExtent {
     bool is_console = false;
     bool is_caught_up = false;
     bool is_running = false;
+    bool is_salvaged = false;  // as SavedLog says
 
     // A stopped node's log is whole as far as that node goes. A running one may be about to fetch more.
     [[nodiscard]] bool is_lagging() const { return is_running && !is_caught_up; }

@@ -11,7 +11,9 @@ namespace emberline {
 namespace fs = std::filesystem;
 
 StoppedNode::StoppedNode(const fs::path& bundle_folder, const fs::path& data_folder)
-    : StoppedNode(Handover{data_folder, bundle_folder, is_store_file}, bundle_folder, data_folder) {
+    : StoppedNode(Handover{data_folder, bundle_folder, is_store_file}, bundle_folder, data_folder) {}
+
+void StoppedNode::require_sound() const {
     if (!store.damage().empty()) {
         throw InputError("the data folder is damaged (" + store.damage() +
                          "); start its node, which mends it on a card that takes writes");

@@ -6,8 +6,7 @@
 
 namespace emberline {
 
-// A node's files, opened by a tool in the node's place. Throws InputError if they are damaged: a write would
-// hide that from the node, which must answer it.
+// A node's files, opened by a tool in the node's place.
 class StoppedNode : public DataFolder {
 public:
     StoppedNode(const std::filesystem::path& bundle_folder, const std::filesystem::path& data_folder);
@@ -15,6 +14,8 @@ public:
     StoppedNode(const StoppedNode&) = delete;
     StoppedNode& operator=(const StoppedNode&) = delete;
 
+    // Before any write, which would hide damage from the node. Throws InputError.
+    void require_sound() const;
     // With the receipts that the node had saved and its logbook had not. `roster` names their targets.
     [[nodiscard]] const Logbook& logbook(const RosterLog& roster);
 

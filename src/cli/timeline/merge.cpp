@@ -10,6 +10,7 @@
 #include "core/base/names.h"
 #include "core/base/require.h"
 #include "core/service/read/cursor.h"
+#include "daemon/api/documents.h"
 #include "table/text.h"
 
 namespace emberline {
@@ -124,6 +125,7 @@ void TimelineMerge::gather_notes() {
             }
         }
     }
+    drop_logged(chosen);
     for (const SourceNote* const note : chosen) {
         if (!note->row.kind.empty()) {
             notes_.push_back(note->row);
@@ -131,6 +133,33 @@ void TimelineMerge::gather_notes() {
     }
     std::ranges::stable_sort(notes_, {},
                              [](const TimelineRow& row) { return std::tie(row.time, row.after); });
+}
+
+// A console may never learn that another has sent its command.
+void TimelineMerge::drop_logged(std::vector<const SourceNote*>& notes) {
+    std::map<std::uint64_t, std::vector<const SourceNote*>> open;  // by the short hash
+    for (const SourceNote* const note : notes) {
+        if (!note->is_final && note->try_hash) {
+            open[shortened({*note->try_hash}).hash].push_back(note);
+        }
+    }
+    if (open.empty()) {
+        return;
+    }
+    std::set<const SourceNote*> logged;
+    const auto match = [&](const Entry& entry) {
+        const TryTag tag = try_tag_of(entry).value();
+        for (const SourceNote* const note : open.at(shortened(tag).hash)) {
+            if (have_same_hash(tag, {note->try_hash.value()}) && entry.verdict != Verdict::forged &&
+                printable(payload_text(entry.payload)) == note->row.text) {
+                logged.insert(note);
+            }
+        }
+    };
+    for (TimelineSource& source : sources_) {
+        source.find_tries([&](const TryTag& tag) { return open.contains(shortened(tag).hash); }, match);
+    }
+    std::erase_if(notes, [&](const SourceNote* note) { return logged.contains(note); });
 }
 
 TimelineMerge::Sources TimelineMerge::at_next_index() {

@@ -23,6 +23,7 @@ private:
     using Sources = std::vector<TimelineSource*>;
 
     void gather_notes();
+    void drop_logged(std::vector<const SourceNote*>& notes);
     [[nodiscard]] Sources at_next_index();
     // Takes the sources that have the same entry as the first out of `here`, and adds up what they know of
     // it.

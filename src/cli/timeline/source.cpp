@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cstring>
 #include <nlohmann/json.hpp>
 
 #include "bundle/names_file.h"
@@ -12,6 +13,14 @@
 
 namespace emberline {
 namespace {
+
+// Far cheaper than parsing the line. Empty if it has no such key.
+std::string_view value_in(std::string_view line, const char* key, char end) {
+    const std::size_t place = line.rfind(key);
+    const std::string_view rest =
+        place == std::string_view::npos ? "" : line.substr(place + std::strlen(key));
+    return rest.substr(0, rest.find(end));
+}
 
 SourceNote note_in(const nlohmann::json& line) {
     const auto text = [&](const char* key) { return printable(line.at(key).get<std::string>()); };
@@ -29,6 +38,9 @@ SourceNote note_in(const nlohmann::json& line) {
     row.detail = text("detail");
     if (row.kind != "command") {
         return note;
+    }
+    if (line.contains("try_hash")) {
+        note.try_hash = line.at("try_hash").get<std::uint64_t>();
     }
     const CommandState state =
         from_name<CommandState>(row.outcome, command_state_names).value_or(CommandState::in_doubt);
@@ -117,13 +129,7 @@ LogLine TimelineSource::parsed() const {
 }
 
 std::string TimelineSource::exact_time() const {
-    constexpr std::string_view key = R"("time":")";
-    const std::size_t place = line_.rfind(key);
-    if (place == std::string_view::npos || mentions(R"("time_estimated":true)")) {
-        return "";
-    }
-    const std::string_view rest = line_.substr(place + key.size());
-    return std::string{rest.substr(0, rest.find('"'))};
+    return mentions(R"("time_estimated":true)") ? "" : std::string{value_in(line_, R"("time":")", '"')};
 }
 
 LogLine TimelineSource::entry() const {
@@ -133,6 +139,19 @@ LogLine TimelineSource::entry() const {
                                 index_.value_or(0), hex_name(mesh_)));
     }
     return line;
+}
+
+void TimelineSource::find_tries(const std::function<bool(const TryTag&)>& is_wanted,
+                                const std::function<void(const Entry&)>& on_entry) {
+    const auto look_at = [&](std::string_view line) {
+        const std::optional<TryTag> tag =
+            try_tag_of({.retry_tag = parse_number<RetryTag>(value_in(line, R"("retry_tag":)", ','))});
+        if (tag && is_wanted(*tag)) {
+            on_entry(parse_log_line(line).entry);
+        }
+    };
+    look_at(line_);
+    lines_.look_ahead(look_at);
 }
 
 void TimelineSource::advance() {

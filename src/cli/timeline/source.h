@@ -5,6 +5,7 @@
 #include "cli/operate/line_reader.h"
 #include "cli/timeline/row.h"
 #include "core/port/former_roster.h"
+#include "core/service/command/try_tag.h"
 #include "daemon/api/log_line.h"
 
 namespace emberline {
@@ -13,6 +14,7 @@ struct SourceNote {
     std::string id;
     TimelineRow row;  // with no kind if it only withdraws an earlier note
     bool is_final = true;
+    std::optional<std::uint64_t> try_hash;  // of a command, unless release 3.0.0 noted it
 };
 
 // What stands before the entries of a .logbook file. A plain export has none of it.
@@ -43,6 +45,9 @@ public:
     }
     [[nodiscard]] std::string exact_time() const;  // of the entry, without parsing it; empty if it has none
     [[nodiscard]] LogLine entry() const;
+    // Shows each entry from this one on whose tag is wanted, and stays where it is.
+    void find_tries(const std::function<bool(const TryTag&)>& is_wanted,
+                    const std::function<void(const Entry&)>& on_entry);
     void advance();
     [[nodiscard]] LogIndex newest_known() const { return newest_known_; }  // once it is at the end
     [[nodiscard]] bool was_lagging() const { return was_lagging_; }        // likewise

@@ -84,6 +84,9 @@ Targets parse_targets(std::string_view list, const RosterLog& roster) {
     std::set<NodeId> numbered;
     std::set<NodeId> called;
     for (const std::string& word : words) {
+        if (const auto fault = minus_sign_fault(word); fault && !parse_number<std::int64_t>(trimmed(word))) {
+            throw InputError("the targets have " + *fault);
+        }
         const std::string typed = former_name(word);  // the prefix must not count towards a zone's length
         const std::string plain = typed.starts_with(zone_prefix) ? typed : plain_name(word);
         if (!plain.starts_with(zone_prefix)) {

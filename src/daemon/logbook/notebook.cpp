@@ -59,6 +59,7 @@ Document command_note(NoteTime now, const Document& command) {
     const std::string state = command.at("state");
     Document note = note_of(now, command.at("console"), "command/" + command.at("ticket").dump(), "command");
     note["ticket"] = command.at("ticket");
+    note["try_hash"] = command.at("try_hash");
     note["text"] = command.at("text");
     note["targets"] = targets_in(command);
     if (command.at("subject").is_string()) {

@@ -25,18 +25,60 @@ StoredEntry stored_form(const Entry& entry) {
         .console = entry.console, .stamp = entry.stamp, .kind = draft.kind, .body = std::move(draft.body)};
 }
 
+bool has_lost_log_state(const NodeConfig& config, const Recovered& recovered) {
+    const std::optional<LogRecords> records = decode_log_records(config, recovered.records);
+    return !records || recovered.damaged ||
+           (recovered.records.contains(rejoining_key) && records->state.judged.index == 0);
+}
+
+// As its node would find them.
+LogRecords log_records_in(const NodeConfig& config, Recovered recovered, const LogReader& reader) {
+    WriteQueue never_saved;
+    return recover_log(config, recovered, reader, never_saved);
+}
+
+LogPosition end_of_chain(MeshId mesh, const LogReader& reader) {
+    LogPosition end{0, chain_seed(mesh)};
+    while (const std::optional<Bytes> bytes = reader.read_entry(end.index + 1)) {
+        const std::optional<StoredEntry> entry = decode_stored(*bytes);
+        if (!entry || chain(end.hash, *entry) != entry->hash) {
+            break;
+        }
+        end = {end.index + 1, entry->hash};
+    }
+    return end;
+}
+
+LogRecords readable_log_in(const NodeConfig& config, const Recovered& recovered, const LogReader& reader) {
+    LogRecords records = log_records_in(config, recovered, reader);
+    if (has_lost_log_state(config, recovered)) {
+        const LogState saved = decode_log_records(config, recovered.records).value_or(records).state;
+        records.copy = std::ranges::max(records.copy.value_or(saved.tip), saved.tip, {}, &LogPosition::index);
+        const LogPosition end = end_of_chain(config.mesh, reader);
+        records.state = {.base = records.blank.base, .judged = end, .tip = end};
+    }
+    return records;
+}
+
 }  // namespace
 
 SavedLog::SavedLog(const NodeConfig& config, const Recovered& recovered, const LogReader& reader)
-    : config_(config), unsaved_(std::make_unique<WriteQueue>()) {
-    check_identity(config, recovered.records);
-    std::optional<LogRecords> records = decode_log_records(config, recovered.records);
-    if (!records || recovered.damaged) {
-        throw InputError("this data folder's records are damaged: start its node once, and let it catch up");
+    : SavedLog(config, recovered, reader, readable_log_in(config, recovered, reader)) {
+    // The damage may have taken changes of the roster too.
+    for (LogIndex index = 1; is_salvaged_ && index <= delivered(); ++index) {
+        if (const std::optional<StoredEntry> stored = log_->entry_store().peek(index)) {
+            roster_->on_entry(index, *stored);
+        }
     }
-    log_ = std::make_unique<Log>(std::move(*records), reader, *unsaved_);
-    roster_ = std::make_unique<NodeRoster>(config_, recovered, *log_, *unsaved_, unsent_);
 }
+
+SavedLog::SavedLog(const NodeConfig& config, const Recovered& recovered, const LogReader& reader,
+                   LogRecords records)
+    : is_salvaged_(has_lost_log_state(config, recovered)),
+      config_(config),
+      unsaved_(std::make_unique<WriteQueue>()),
+      log_(std::make_unique<Log>(std::move(records), reader, *unsaved_)),
+      roster_(std::make_unique<NodeRoster>(config_, recovered, *log_, *unsaved_, unsent_)) {}
 
 SavedLog::~SavedLog() = default;
 
@@ -113,7 +155,13 @@ void LogChain::add(const Entry& entry) {
 
 LogImport::LogImport(const NodeConfig& config, const Recovered& recovered, const LogReader& reader,
                      MeshId source)
-    : config_(config), source_(source), own_(config, recovered, reader), chain_(source, config.mesh) {
+    : config_(config),
+      source_(source),
+      own_(config, recovered, reader, log_records_in(config, recovered, reader)),
+      chain_(source, config.mesh) {
+    if (recovered.damaged || !decode_log_records(config, recovered.records)) {
+        throw InputError("this data folder's records are damaged: start its node once, and let it catch up");
+    }
     if (source != config.mesh && config.inheritance.entries == 0) {
         throw InputError("this copy is of another mesh's log");
     }

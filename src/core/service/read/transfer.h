@@ -12,9 +12,11 @@
 namespace emberline {
 
 class Log;
+struct LogRecords;
 class WriteQueue;
 
-// The delivered log in a data folder.
+// The delivered log in a data folder. If damage has taken the record of where that ends, it is the entries
+// that chain from the mesh's start.
 class SavedLog {
 public:
     SavedLog(const NodeConfig& config, const Recovered& recovered, const LogReader& reader);
@@ -25,6 +27,7 @@ public:
     [[nodiscard]] LogIndex first_index() const;
     [[nodiscard]] LogIndex delivered() const;
     [[nodiscard]] LogIndex newest() const;  // past delivered() with a gap, or an unverified copy
+    [[nodiscard]] bool is_salvaged() const { return is_salvaged_; }  // so it may have gone further
     // Throws if the entry is damaged.
     [[nodiscard]] Entry entry(LogIndex index);
     void finish(EntrySearch& search);  // likewise
@@ -35,6 +38,10 @@ public:
 private:
     friend class LogImport;
     friend class SavedReader;
+    SavedLog(const NodeConfig& config, const Recovered& recovered, const LogReader& reader,
+             LogRecords records);
+
+    bool is_salvaged_;
     NodeConfig config_;
     GossipStore unsent_;
     std::unique_ptr<WriteQueue> unsaved_;

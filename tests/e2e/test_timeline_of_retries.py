@@ -1,0 +1,21 @@
+"""A command has one row, whichever consoles were given it."""
+
+import uuid
+
+import pytest
+from live_mesh import eventually
+from small_cluster import rows_of
+from test_console_page_faults import boot
+from test_timeline import cells
+from test_true_records import run  # noqa: F401
+
+
+@pytest.mark.parametrize("text", ["close", "close " + "x" * 194])
+def test_a_command_that_another_console_sent_is_there_once(mesh, run, text):  # noqa: F811
+    (leaving, heir), key = mesh.consoles, str(uuid.uuid4())
+    boot(leaving, in_reach=False)
+    eventually(lambda: leaving.submit(text, wait="queued", expiry_s="never", retry_key=key).status == 200)
+    leaving.send(text, wait="queued", expiry_s="never", retry_key=str(uuid.uuid4()))
+    index = heir.send(text, wait="delivered", retry_key=key)["index"]
+    run("timeline", leaving.data, heir.data, "--out", "all.csv")
+    assert sorted(cells(rows_of(mesh.folder / "all.csv"), "command", "index")) == [("",), (str(index),)]
