@@ -4,6 +4,6 @@
 
 **Cause.** Ten seconds into a change of key, the seats of the revoked went whoever was left.
 
-**Fix.** That flag is gone. Every barred seat goes by one rule: most of the other voters have answered a call. Until then the key stays, as it did in the mesh that had stopped.
+**Fix.** That flag is gone. Every barred seat goes by one rule: most of the other voters have answered a call. That [kept the key from changing](revoked-voter-in-reach-keeps-the-key.md), until absent voters lost their seats too.
 
-**Tests.** `SeatStory.RevokedVotersLeaveUnlessTheRestWouldBeNoQuorum` and `SeatStory.AChangeOfKeyWaitsIf…`.
+**Tests.** `SeatStory.RevokedVotersLoseTheKeyAndLeaveAQuorumBehind` and `SeatStory.AConsoleThatHasSignedOffMayStillGo…`.

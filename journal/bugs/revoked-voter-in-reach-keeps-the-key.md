@@ -1,7 +1,9 @@
-# A revoked voter in reach keeps the key while a console has signed off
+# A revoked voter in reach kept the key while other voters were off or signed off
 
-**Open.** Found by the tester of the changes to the seats, with two consoles and a relay. `revoke` ends with code 4, and does not say what it waits for. Release 3.0.0 changed the key. The test is `OpenBug.ARevokedVoterInReachLosesTheKeyThoughAConsoleHasSignedOff`.
+**Found by** the tester of the changes to the seats, with two consoles and a relay. `revoke` ended with code 4 for as long as one console stayed signed off. Release 3.0.0 changed the key.
 
-**Cause.** It is the price of [keeping a quorum](revocation-leaves-no-quorum.md): that console was told that it may be switched off. Sign it on again, or retire it.
+**Cause.** To [keep a quorum](revocation-leaves-no-quorum.md), a barred seat stayed until most of the other voters had answered.
 
-**Untried.** That console's seat could go too, but new commands might then rest on one disk.
+**Fix.** As few absent voters as it takes [lose their seats too](../account-of-the-seats.md), so the key changes and the order goes on. A console that is left as the only voter is told at sign-off that its vote is needed.
+
+**Tests.** `SeatStory.RevokedVotersLoseTheKeyAndLeaveAQuorumBehind`, `RetiredVotersLeaveAQuorumBehind` and `AConsoleThatHasSignedOffMayStillGoWhenAVoterIsBarred`.

@@ -82,70 +82,67 @@ TEST(OpenBug, NobodyWaitsForARetiredUnitThatStillHadItsSeatAtAPowerCut) {
     expect_open_bug([&] { EXPECT_TRUE(accepts(yard.mesh, 3min)); });
 }
 
-// The model: the retired lose their seats exactly if most of the others run.
-TEST(SeatStory, RetiredVotersLeaveUnlessTheRestWouldBeNoQuorum) {
+// The model: the barred lose their seats, and so do as few of the dead as leave the living a majority.
+void expect_model_of_leaving(const std::function<void(Yard&, const std::vector<NodeId>&)>& bar) {
     for (std::size_t units = 2; units <= 6; ++units) {
         for (std::size_t dead = 0; 2 * dead < units; ++dead) {
             for (std::size_t kept = dead + 1; kept < units; ++kept) {
                 SCOPED_TRACE(testing::Message()
                              << units << " units, " << kept << " kept, " << dead << " dead");
                 Yard yard{units};
-                switch_off(yard.mesh, nodes(2, dead + 1));
-                yard.retire(nodes(kept + 1, units));
-                yard.mesh.run_for(45s);
-                EXPECT_EQ(yard.mesh.status(node(1)).voters.size(), 2 * dead < kept ? kept : units);
-                EXPECT_TRUE(accepts(yard.mesh));
+                Mesh& mesh = yard.mesh;
+                switch_off(mesh, nodes(2, dead + 1));
+                bar(yard, nodes(kept + 1, units));
+                EXPECT_EQ(mesh.status(node(1)).voters.size(), std::min(kept, 2 * (kept - dead) - 1));
+                switch_off(mesh, nodes(kept + 1, units));
+                EXPECT_TRUE(accepts(mesh));
+
+                std::ranges::for_each(nodes(2, dead + 1), [&](NodeId unit) { mesh.boot(unit); });
+                mesh.run_for(1min);
+                EXPECT_THAT(mesh.status(node(1)).voters, UnorderedElementsAreArray(nodes(1, kept)));
+                EXPECT_TRUE(makes_progress(mesh));
             }
         }
     }
 }
 
-TEST(SeatStory, ARetiredVoterKeepsItsSeatIfTheRestWouldNeedAConsoleThatHasSignedOff) {
-    Yard yard{3, 2};
-    ASSERT_TRUE(signs_off(yard.mesh, node(2)));
-    yard.retire({node(3)});
-    yard.mesh.run_for(2min);
-    yard.mesh.crash(node(2));
-    EXPECT_TRUE(accepts(yard.mesh));
-
-    yard.mesh.boot(node(2));
-    yard.mesh.run_for(2min);
-    EXPECT_THAT(yard.mesh.status(node(1)).voters, UnorderedElementsAreArray(nodes(1, 2)));
+TEST(SeatStory, RetiredVotersLeaveAQuorumBehind) {
+    expect_model_of_leaving([](Yard& yard, const std::vector<NodeId>& units) {
+        yard.retire(units);
+        yard.mesh.run_for(45s);
+    });
 }
 
-// The model: the revoked lose their seats, and the key changes, exactly if most of the others stay on.
-TEST(SeatStory, RevokedVotersLeaveUnlessTheRestWouldBeNoQuorum) {
-    for (std::size_t units = 3; units <= 5; ++units) {
-        for (std::size_t dead = 0; 2 * dead < units; ++dead) {
-            for (std::size_t kept = dead + 1; kept < units; ++kept) {
-                SCOPED_TRACE(testing::Message()
-                             << units << " units, " << kept << " kept, " << dead << " dead");
-                Yard yard{units};
-                switch_off(yard.mesh, nodes(2, dead + 1));
-                yard.office.sign({.revoked = nodes(kept + 1, units)});
-                ASSERT_TRUE(yard.office.hand_to(node(1)));
-                yard.mesh.run_for(45s);
-                EXPECT_EQ(yard.office.has_taken_effect(node(1)), 2 * dead < kept);
-                EXPECT_TRUE(accepts(yard.mesh));
-                if (dead > 0) {
-                    yard.retire(nodes(2, dead + 1));
-                }
-            }
+TEST(SeatStory, RevokedVotersLoseTheKeyAndLeaveAQuorumBehind) {
+    expect_model_of_leaving([](Yard& yard, const std::vector<NodeId>& units) {
+        yard.office.sign({.revoked = units});
+        ASSERT_TRUE(yard.office.hand_to(node(1)));
+        yard.mesh.run_for(45s);
+        EXPECT_TRUE(yard.office.has_taken_effect(node(1)));
+    });
+}
+
+TEST(SeatStory, AConsoleThatHasSignedOffMayStillGoWhenAVoterIsBarred) {
+    for (const bool is_revoked : {false, true}) {
+        SCOPED_TRACE(is_revoked);
+        Yard yard{3, 2};
+        Mesh& mesh = yard.mesh;
+        ASSERT_TRUE(signs_off(mesh, node(2)));
+        if (is_revoked) {
+            yard.office.sign({.revoked = {node(3)}});
+            yard.carry_orders();
+        } else {
+            yard.retire({node(3)});
         }
+        mesh.run_for(2min);
+        EXPECT_TRUE(mesh.status(node(1)).vote_needed);
+        switch_off(mesh, nodes(2, 3));
+        EXPECT_TRUE(accepts(mesh));
+
+        mesh.boot(node(2));
+        mesh.run_for(2min);
+        EXPECT_THAT(mesh.status(node(1)).voters, UnorderedElementsAreArray(nodes(1, 2)));
     }
-}
-
-TEST(SeatStory, AChangeOfKeyWaitsIfTheRestWouldNeedAConsoleThatHasSignedOff) {
-    Yard yard{3, 2};
-    ASSERT_TRUE(signs_off(yard.mesh, node(2)));
-    yard.office.sign({.revoked = {node(3)}});
-    ASSERT_TRUE(yard.office.hand_to(node(1)));
-    yard.mesh.run_for(1min);
-    yard.mesh.crash(node(2));
-    EXPECT_TRUE(accepts(yard.mesh));
-
-    yard.mesh.boot(node(2));
-    EXPECT_TRUE(yard.mesh.run_until([&] { return yard.office.has_taken_effect(node(1)); }, 2min));
 }
 
 TEST(SeatStory, AChangeOfKeyWaitsForNoSeatWhoseVoterIsAway) {
@@ -163,25 +160,22 @@ TEST(SeatStory, AChangeOfKeyWaitsForNoSeatWhoseVoterIsAway) {
     }
 }
 
-TEST(OpenBug, ARevokedVoterInReachLosesTheKeyThoughAConsoleHasSignedOff) {
-    Yard yard{3, 2};
-    ASSERT_TRUE(signs_off(yard.mesh, node(2)));
-    yard.office.sign({.revoked = {node(3)}});
-    ASSERT_TRUE(yard.office.hand_to(node(1)));
-    yard.mesh.run_for(5min);
-    expect_open_bug([&] { EXPECT_TRUE(yard.office.has_taken_effect(node(1))); });
-}
-
-TEST(OpenBug, ThreeOfFourVotersResumeIfTheFourthDiesDuringAnOrderToGoOn) {
-    Yard yard{4};
-    Mesh& mesh = yard.mesh;
-    mesh.cut(FaultKind::partition, nodes(3, 4));
-    yard.office.order_to_go_on(node(1), nodes(3, 4));
-    mesh.crash(node(2));
-    mesh.run_for(10s);
-    mesh.heal();
-    mesh.run_for(1min);
-    expect_open_bug([&] { EXPECT_TRUE(accepts(mesh, 3min)); });
+TEST(SeatStory, ThreeOfFourVotersResumeIfTheFourthDiesDuringAnOrderToGoOn) {
+    for (const Duration life : {0s, 3s, 6s}) {
+        for (const Duration cut : {1s, 10s, 40s}) {
+            SCOPED_TRACE(testing::Message() << to_seconds(life) << " s, then " << to_seconds(cut));
+            Yard yard{4};
+            Mesh& mesh = yard.mesh;
+            mesh.cut(FaultKind::partition, nodes(3, 4));
+            yard.office.order_to_go_on(node(1), nodes(3, 4));
+            mesh.run_for(life);
+            mesh.crash(node(2));
+            mesh.run_for(cut);
+            mesh.heal();
+            mesh.run_for(1min);
+            EXPECT_TRUE(accepts(mesh, 3min));
+        }
+    }
 }
 
 TEST(SeatStory, ARelayWithTheIdOfAFormerConsoleVotesLikeAnyOther) {

@@ -35,13 +35,10 @@ std::vector<Seating> first_seating(const ViewChangeState& view_change) {
     return seated;
 }
 
-// A seat that is given up must leave a majority that runs, so the voters that stay show that first. If all
-// are barred, one that answers stays, until a replacement volunteers.
-VoterSet seats_to_give_up(const ViewChangeState& view_change, VoterSet barred) {
-    const View& view = view_change.view();
+VoterSet answering_voter_indexes(const ViewChangeState& view_change) {
     VoterSet answered = 0;
     for (const auto& [node, offer] : view_change.offers()) {
-        const std::optional<VoterIndex> voter_index = view.voter_index_of(node);
+        const std::optional<VoterIndex> voter_index = view_change.view().voter_index_of(node);
         answered |= voter_index && view_change.is_fresh(offer) ? bit(*voter_index) : 0;
     }
     answered &= view_change.call().voter_indexes;
@@ -51,18 +48,45 @@ VoterSet seats_to_give_up(const ViewChangeState& view_change, VoterSet barred) {
             promise.memory != Memory::blank && promise.ballot.round == view_change.latest_round_number();
         answered |= counts ? bit(voter_index) : 0;
     }
+    return answered;
+}
+
+// The seats that are left must have a majority that runs, so the voters that stay show that first. Where the
+// barred made up that majority, as few absent voters as it takes leave with them, and volunteer on their
+// return. If all are barred, one that answers stays, until a replacement volunteers.
+VoterSet seats_to_give_up(const ViewChangeState& view_change, VoterSet barred) {
+    const View& view = view_change.view();
+    const VoterSet answered = answering_voter_indexes(view_change);
+    const auto are_most = [&](VoterSet voters, VoterSet given_up) {
+        return 2 * std::popcount(voters & ~given_up) > std::popcount(view.all_voters() & ~given_up);
+    };
+    if (view_change.go_on()) {
+        // Those that it calls gone may have returned, and have answered in a lost survivor's place.
+        return view_change.latest_round().needs_no_waiver() && !are_most(answered & ~barred, 0) ? 0 : barred;
+    }
     if (barred == view.all_voters() && answered != 0) {
         return barred & ~std::bit_floor(answered);
     }
-    const auto can_spare = [&](VoterSet seats, VoterSet uncounted) {
-        return 2 * std::popcount(answered & ~uncounted) > std::popcount(view.all_voters() & ~seats);
-    };
-    if (can_spare(barred, leaving_voter_indexes(view_change))) {
+    const VoterSet leaving = leaving_voter_indexes(view_change);
+    const VoterSet staying = answered & ~((answered & ~leaving) != 0 ? leaving : barred);
+    if (are_most(answered & ~leaving, barred)) {
         return barred;
     }
     // A silent voter's seat would not make up for a console that leaves.
-    const VoterSet away = barred & silent_voter_indexes(view_change);
-    return can_spare(away, barred) ? away : 0;
+    const VoterSet silent = silent_voter_indexes(view_change);
+    if (const VoterSet away = barred & silent; away != 0 && are_most(answered & ~barred, away)) {
+        return away;
+    }
+    if (staying == 0 || !are_most(answered | (barred & ~silent), 0)) {
+        return 0;  // if the order works, more answers are on their way
+    }
+    VoterSet given_up = barred;
+    for (const VoterSet absent : {silent, leaving & ~staying}) {
+        while (!are_most(staying, given_up) && (absent & ~given_up) != 0) {
+            given_up |= std::bit_floor(absent & ~given_up);
+        }
+    }
+    return are_most(staying, given_up) ? given_up : 0;
 }
 
 SourceSet barred_source_indexes(const ViewChangeState& view_change) {
@@ -100,8 +124,7 @@ std::vector<Seating> next_seating(const ViewChangeState& view_change) {
     std::erase_if(spare, [&](const auto& offer) { return !view_change.is_fresh(offer.second); });
     const VoterSet silent = silent_voter_indexes(view_change);
     const VoterSet barred = barred_voter_indexes(view_change);
-    const VoterSet given_up =
-        barred == 0 || view_change.go_on() ? barred : seats_to_give_up(view_change, barred);
+    const VoterSet given_up = barred == 0 ? 0 : seats_to_give_up(view_change, barred);
     std::size_t seats = view.voters.size();
     auto next_spare = spare.begin();
     std::vector<Seating> seated;

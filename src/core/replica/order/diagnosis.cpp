@@ -157,8 +157,11 @@ void Diagnosis::count_voters(Instant now, VoterSet awaited, OrderStatus& status)
         status.waiting_for = voters_in(view, awaited);
     }
     const std::optional<VoterIndex> own = view.voter_index_of(common_.self.node);
+    const auto is_another = [&](NodeId console) {
+        return console != common_.self.node && !view_change.barred().nodes.contains(console);
+    };
     status.is_vote_needed =
-        own && view.voters.size() > 1 &&
+        own && (view.voters.size() > 1 || std::ranges::any_of(view_change.consoles(), is_another)) &&
         std::cmp_less(std::popcount(seats_.staying() & ~lost & ~bit(*own)), view.majority());
     status.voters_lived = seats_.oldest_sign(lost);
     if (view.number > 0) {
