@@ -266,14 +266,17 @@ Provisioned found_mesh(const Bundle& mesh, const Roster& roster, const fs::path&
 void require_extensible(const Roster& roster, std::span<const NodeId> replace, const fs::path& folder) {
     const Register known = read_register(folder);
     units_to_enrol(known, roster, replace, folder);
-    // The row of a retired unit may stay as it was. One that has changed is meant for another unit.
+    require_retired_rows_kept(roster, replace, known);
+}
+
+void require_retired_rows_kept(const Roster& roster, std::span<const NodeId> replace, const Register& known) {
     const std::vector<NodeId> retired{known.retired.begin(), known.retired.end()};
     for (const Naming naming = name_units(known.names, roster, retired); const NodeId id : naming.kept) {
         if (!contains(replace, id)) {
             roster.fail(
                 *roster.find(id),
                 fmt::format("is retired, and in no zone; delete its row, give a new unit an unused id, "
-                            "or add --replace {}",
+                            "or add --replace {} and a console",
                             fmt::underlying(id)));
         }
     }

@@ -52,6 +52,8 @@ Provisioned found_mesh(const Bundle& mesh, const Roster& roster, const std::file
 // Throws what extend_mesh() would, and writes nothing.
 void require_extensible(const Roster& roster, std::span<const NodeId> replace,
                         const std::filesystem::path& folder);
+// The row of a retired unit may stay as it was. One that has changed is meant for another unit.
+void require_retired_rows_kept(const Roster& roster, std::span<const NodeId> replace, const Register& known);
 // Those to which extend_mesh() would give zones that the mesh does not await them in. Writes nothing.
 [[nodiscard]] std::vector<NodeId> unawaited_units(const Roster& roster, std::span<const NodeId> replace,
                                                   const std::filesystem::path& folder);

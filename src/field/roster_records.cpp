@@ -192,6 +192,9 @@ void order_labels(const Roster& roster, bool renames, const MeshRecords& records
     std::erase_if(fixed, [&](NodeId id) {
         return known.history.strangers.contains(id) && !coming.lists(id) && !coming.holder(id).is_retired;
     });
+    // A retired id comes back as its row has it, and an enrolment alone changes no label.
+    const std::set<NodeId> retired = present_roster(records, known).retired();
+    std::erase_if(fixed, [&](NodeId id) { return retired.contains(id); });
     const Directory wanted = name_units(coming.directory(), roster, fixed).directory;
     const std::set<NodeId> listed = listed_ids(known, known.history.orders.size());
     std::ranges::transform(roster.units, std::inserter(ids, ids.end()), &Unit::id);

@@ -9,6 +9,7 @@
 
 #include "core/base/require.h"
 #include "core/base/short_text.h"
+#include "table/spelled_number.h"
 #include "table/text.h"
 
 namespace emberline {
@@ -50,6 +51,15 @@ UnitLabel LabelColumns::read(const CsvReader& table, NodeId id) const {
     };
     if (boost::locale::conv::utf_to_utf<char>(name, boost::locale::conv::skip) != name) {
         doubt(name, "is not UTF-8. Save the roster as \"CSV UTF-8\"");
+    }
+    // Whoever parts zones by the file's separator does so in every such row, however many those are.
+    if (zones_ && table.cells_past_header() > 0) {
+        const std::string_view next = table.text(CsvColumn{fmt::underlying(*zones_) + 1});
+        if (!next.empty() && (!parse_spelled_number(next) || parse_spelled_number(table.text(*zones_)))) {
+            doubt(next,
+                  "may be a further zone, since its row has more cells than the header. Part zones with '|', "
+                  "or delete the empty cells at the row's end");
+        }
     }
     static const boost::regex utm_zone{R"(\d\d? ?[C-HJ-NP-X])"};
     if (may_be_utm_ && zones_ && boost::regex_match(std::string{table.text(*zones_)}, utm_zone)) {

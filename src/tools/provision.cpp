@@ -277,6 +277,7 @@ ExitCode run_provision(const ProvisionOptions& options, Output& output) {
              {"pending", done.pending},
              {"replaced", done.replaced},
              {"renamed", changed.renamed},
+             {"not_renamed", done.not_renamed},
              {"retired", changed.retired},
              {"index", changed.index ? nlohmann::json(*changed.index) : nlohmann::json{}},
              {"skipped", done.skipped},
@@ -299,6 +300,7 @@ ExitCode run_provision(const ProvisionOptions& options, Output& output) {
         changed = change_at_console(options, roster, output);
         extend_mesh(roster, {}, options.desk.folder, progress, tell);
     } else {
+        require_retired_rows_kept(roster, {}, read_register(options.desk.folder));
         if (!options.unawaited) {
             require_all_awaited(options, roster);
         }

@@ -110,3 +110,17 @@ def test_revoke_refuses_a_name_that_an_unfinished_rename_moves(mesh: LiveMesh, c
     swap = change("id,role,name\n3,relay,west\n4,relay,east\n", console, "--timeout", 1, code=4)
     assert "not yet in force" in swap.stderr
     assert "give an id" in cli("revoke", "east", "--data", console.data, "--timeout", 1, code=2).stderr
+
+
+@pytest.mark.parametrize("unit", [4, 7])
+def test_a_retired_id_comes_back_as_its_row_has_it(field: Field, unit: int) -> None:
+    field.change("--retire", unit)
+    field.rows[unit] = "gate,far-gate,west"
+    field.provision(code=2)
+    field.provision("--replace", unit, "--unawaited", code=2)
+    assert field.change("--replace", unit)["not_renamed"] == []
+    for targets in ("zone:west", "far-gate", "zone:north"):
+        awaited = [receipt["target"] for receipt in field.base.send("close", targets=targets)["receipts"]]
+        assert (unit in awaited) == (targets != "zone:north")
+    field.rows[unit] = "gate,far-gate,north"
+    assert field.change()["not_renamed"] == [unit]

@@ -183,6 +183,14 @@ TEST(Roster, AShiftedRowIsToldFromRowsThatEndInCommas) {
     EXPECT_THAT(read(rows + "3,relay,Gate 3, west,north,,\n").doubt_of_labels, testing::HasSubstr("line 4"));
 }
 
+TEST(Roster, ShiftedRowsAreDoubtedThoughAllAreShifted) {
+    for (const std::string zones : {"north,east", "1,2"}) {
+        const std::string rows = fmt::format("id,role,zone,notes\n6,relay,{0},\n7,relay,{0},\n", zones);
+        EXPECT_THAT(read(rows).doubt_of_labels, testing::HasSubstr("a further zone")) << zones;
+    }
+    EXPECT_EQ(read("id,role,zone,x_m,y_m\n6,relay,north,0,0,\n7,relay,east,5,0,\n").doubt_of_labels, "");
+}
+
 TEST(Roster, AZonesMinusSignIsNeverDropped) {
     for (const std::string cell : {"Level -1", "-1", "north; -2", "level_-1", "level--1"}) {
         EXPECT_THAT(reading("id,role,zone\n7,relay," + cell), is_refused_with("minus sign")) << cell;

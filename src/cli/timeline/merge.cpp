@@ -75,6 +75,18 @@ Directory names_then(const LogLine& line, std::span<TimelineSource* const> sourc
     for (const NodeId target : entry.targets) {
         names[target] = former.at(target, entry.index, newest).name;
     }
+    // A change of the roster goes by the names that it leaves, or else by those that it takes away.
+    if (entry.verdict == Verdict::order && read_order(entry.payload)) {
+        std::set<NodeId> ids;
+        std::ranges::transform(newest.units, std::inserter(ids, ids.end()), &UnitLabel::id);
+        for (const auto& [key, label] : former.until) {
+            ids.insert(key.first);
+        }
+        for (const NodeId id : ids) {
+            const std::string left = former.at(id, entry.index + 1, newest).name;
+            names[id] = left.empty() ? former.at(id, entry.index, newest).name : left;
+        }
+    }
     if (former.until.empty() && !entry.zone && line.record && !line.record->receipts.empty()) {
         for (const nlohmann::json& receipt : nlohmann::json::parse(line.record->receipts)) {
             if (const nlohmann::json name = receipt.value("name", nlohmann::json{}); name.is_string()) {
@@ -257,8 +269,7 @@ std::optional<TimelineRow> TimelineMerge::row_of(const LogLine& line, const Sour
         }
         names.push_back(source->name());
     }
-    const Directory units =
-        line.entry.verdict == Verdict::order ? units_ : names_then(line, agreeing, units_);
+    const Directory units = names_then(line, agreeing, units_);
     std::optional<TimelineRow> row = entry_row(line, units, is_in_force);
     if (row) {
         row->console_name = units.label_of(row->console).name;

@@ -1,4 +1,4 @@
-"""A command has one row, whichever consoles were given it."""
+"""The timeline has one row for a command, and the names of each row's own time."""
 
 import uuid
 
@@ -6,6 +6,7 @@ import pytest
 from live_mesh import eventually
 from small_cluster import rows_of
 from test_console_page_faults import boot
+from test_roster_changes import field  # noqa: F401
 from test_timeline import cells
 from test_true_records import run  # noqa: F401
 
@@ -19,3 +20,16 @@ def test_a_command_that_another_console_sent_is_there_once(mesh, run, text):  # 
     index = heir.send(text, wait="delivered", retry_key=key)["index"]
     run("timeline", leaving.data, heir.data, "--out", "all.csv")
     assert sorted(cells(rows_of(mesh.folder / "all.csv"), "command", "index")) == [("",), (str(index),)]
+
+
+def test_a_change_of_the_roster_keeps_the_names_of_its_time(field, run):  # noqa: F811
+    field.gate.kill()
+    field.provision("--replace", field.gate.id)
+    field.switch_on(field.gate)
+    field.await_enrolment(field.gate)
+    for names in (("west", "east"), ("old", "new")):
+        field.rows |= {unit: f"gate,{name}-gate,north" for unit, name in enumerate(names, field.gate.id)}
+        field.change("--rename")
+    run("timeline", field.base.data, "--out", "all.csv")
+    assert cells(rows_of(field.mesh.folder / "all.csv"), "roster", "targets") == [
+        ("east-gate",), ("west-gate, east-gate",), ("old-gate, new-gate",)]
