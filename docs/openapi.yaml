@@ -531,6 +531,8 @@ components:
         end: {type: boolean}
         cursor: {type: string, description: "Of the log's last entry, whomever that names."}
         run: {type: string, description: "It changes whenever the node starts."}
+        clock_s: {type: number, description: "The node's own clock, which never steps within a `run`."}
+        newest_skipped: {type: integer, format: int64, nullable: true, description: "If the node started at the present: the newest earlier command to this unit whose receipt a console has asked for."}
         newest_live: {type: integer, format: int64, nullable: true, description: "The newest of the log's last 32 entries that is not `catch_up`."}
         newest_off_roster: {type: integer, format: int64, nullable: true, description: "The newest index at which this id was retired, this unit had lost it, or the log did not yet have its zones. What was commanded before may have been superseded unseen."}
         newest_unjudged: {type: integer, format: int64, nullable: true, description: "The newest entry to this unit that was left out as `unproven` or `unknown`. If the unit's last commands await a late signature, it is the first of those, and `cursor` stays before it."}
@@ -573,6 +575,8 @@ components:
         before_installation: {type: boolean, description: "It is older than this node's data folder, or may be."}
         own_name: {type: string, nullable: true, description: "If this unit is a target: the name that it had at that index."}
         reported: {type: string, enum: [done, failed], description: "What this unit has reported of it, if that is among its last 256 reports."}
+        came_in_time: {type: boolean, description: "If this unit is a target: it has an expiry, which had not surely passed when it was delivered here. The node keeps the last 256."}
+        failed_before: {type: boolean, description: "Likewise: the mesh says that an earlier unit or data folder with this id reported it as failed. That has no proof."}
         vs_installation: {type: string, enum: [before, after, unknown], description: "Which of the two the node can prove. It proves `before` only until its folder's first restart."}
         age_min_s: {type: number, description: "It is at least this old."}
         age_max_s: {type: number, nullable: true, description: "It is at most this old; null if there is no bound. Unlike `age_s`, it outlasts a restart."}

@@ -11,7 +11,7 @@
 | A "close" during a refill | Always go after 20 s, or wait while it advances | A recent one goes. An old one waits, or a swapped gate would replay a "close" every 20 s of its history |
 | A safe action during a move | End the move, or wait | It ends an event. A gate's program may be all that stops its motor |
 | A slow card at a siren | Ignore the lateness, or save early | Save just early enough. A restart that finds the event still early clears the record |
-| A topic that is not running | Confirm without it, or fail | Fail after 20 s. A file with the same actions, and the same or no recorded program, is a former name |
+| A topic that is not running | Confirm without it, or fail | Fail after 20 s. A file with the same actions, and the same program, is a former name |
 | A stale "open" after a "close" | Compare stamps, or demand proof of their order | Proof. Stamps misled across a step of mesh time |
 
 The losing options were weighed on paper.

@@ -4,6 +4,6 @@
 
 **Cause.** `act` took an entry that the node had skipped for one that was given up.
 
-**Fix.** A safe command that the node has skipped is kept, and its time runs on in `act`. A restart of `act` begins that wait again.
+**Fix.** A safe command that the node has skipped is kept, and its time runs on in `act`.
 
 **Test.** `Position.ThatIsSafeKeepsItsTimeThoughTheNodeStartsAtThePresent`.

@@ -2,6 +2,8 @@
 
 **Found by** the tester of the page and the tools, after a restart and after a swap.
 
-**Cause,** as read. A restarted `act` takes its partner's failure for its own. A new one knows other topics only by their files.
+**Cause.** A restarted `act` takes its partner's failure for its own. A new one knows other topics only by their files.
 
-**Open.** No fix has been tried. `ActOpenBug.ARestartDoesNot…` and `ActOpenBug.ASwappedGateTakes…` show it.
+**Fix.** A failure is the partner's if that one's file has it, or the command has yet to start. A command that a starting unit finds, and that fits no topic, holds an "open" back until its topic appears, for ten minutes at most.
+
+**Test.** `TwoTopics.ARestartDoesNot…` and `TwoTopics.ASwappedGateTakes…`.

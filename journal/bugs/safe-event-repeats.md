@@ -2,6 +2,8 @@
 
 **Found by** the tester of `act`'s fixes, by killing `act --once --safe sound` in mid-sound.
 
-**Cause,** as read. Only unsafe events are recorded as begun.
+**Cause.** Only unsafe events are recorded as begun.
 
-**Open.** No fix has been tried. `ActOpenBug.ASafeEventHappensOnce…` shows it.
+**Fix.** A safe event is recorded just before it runs. Like any other, it fails as "interrupted" if it may have happened, also after a swap. The model had a swapped siren repeat it.
+
+**Test.** `Event.ASafeEventHappensOnce…`, `Event.OrItsUnitIsSwapped` and `ActModel`.

@@ -2,6 +2,8 @@
 
 **Found by** the tester of the page and the tools, with `close North Gate=20 South Gate=30`.
 
-**Cause,** as read. A first name with a space counts only if it is the unit's own, since other words must not delay a "close".
+**Cause.** A first name with a space counts only if it is the unit's own, since other words must not delay a "close".
 
-**Open.** No fix has been tried. `ActOpenBug.ATimedCloseWaits…` shows it.
+**Fix.** Any words pass for a name unless they have punctuation, as a sentence does. A relay does not know the other units' names, so a first name with a comma still needs an id, or JSON.
+
+**Test.** `Gate.ATimedCloseWaitsHoweverAnothersNameIsSpelled…`.

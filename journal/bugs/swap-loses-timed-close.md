@@ -2,6 +2,8 @@
 
 **Found by** the tester of the clients' record. It reached the old gate in time. The gate was swapped before its start, and never closed.
 
-**Cause,** as read. Only the old card knows that it came in time.
+**Cause.** Only the old card knows that it came in time.
 
-**Open.** No fix has been tried. `SwappedGate.OpenBugKeepsATimedClose*` is expected to fail.
+**Fix.** A timed safe command from before the installation counts as having come in time, unless the old unit is known to have refused it.
+
+**Test.** `SwappedGate.KeepsATimedClose…`.

@@ -2,6 +2,8 @@
 
 **Found by** the tester of the clients' record. Two consoles then gave different receipts.
 
-**Cause,** as read. Only the old unit's card has the refusal.
+**Cause.** Only the old unit's card has the refusal.
 
-**Open.** No fix has been tried. `ActOpenBug.AnOpenThatWasRefused…` shows it.
+**Fix.** A new node [saves the failures](../own-commands.md) that the mesh remembers of its id, and `act` restores no such position.
+
+**Test.** `SwappedGate.AnOpenThatWasRefused…` and `OwnCommandsStory.ASwappedUnit…`.

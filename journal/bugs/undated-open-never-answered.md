@@ -2,6 +2,8 @@
 
 **Found by** the tester of the clients' record. It came by MQTT with no expiry while the bridge was down, and stayed `delivered`.
 
-**Cause,** as read. `wait_query` gives it a wait of a year, so it reads as from before the installation.
+**Cause.** `wait_query` gives it a wait of a year, so it reads as from before the installation.
 
-**Open.** No fix has been tried.
+**Fix.** `act` is silent only on commands that were stamped before the installation. No earlier unit can have had any other.
+
+**Test.** `SwappedGate.AnswersACommandThatOnlyWaited…`.

@@ -97,6 +97,13 @@ void await_command(const NodeTarget& node, const std::string& after, Seconds mos
                           .target = target,
                           .patience = std::chrono::ceil<std::chrono::milliseconds>(Seconds{most_s})});
     };
+    const auto raise_event = [&](const std::string& text) {
+        const ApiReply reply =
+            call_node(options.node.address(), {.method = "POST", .target = "/v1/events", .body = text});
+        if (!reply.ok()) {
+            note("the node did not take the event " + in_quotes(text));
+        }
+    };
     const auto save = [&](std::string_view text) {
         try {
             folder.save(text);
@@ -119,6 +126,7 @@ void await_command(const NodeTarget& node, const std::string& after, Seconds mos
                             .other_topics = [&] { return folder.others(); },
                             .now_s = [] { return Seconds{WallClock::now().time_since_epoch()}.count(); },
                             .note = note,
+                            .raise_event = raise_event,
                             .boot = this_boot(),
                             .program = fingerprint(options.program)}};
     for (;;) {

@@ -19,6 +19,8 @@
 
 namespace emberline {
 
+class OwnCommands;
+
 struct Effects {
     std::optional<Send> send;
     std::optional<WriteBatch> write;
@@ -77,6 +79,7 @@ public:
                                               std::string reason = {});
     // The report that stands, unless it is too old to be kept.
     [[nodiscard]] std::optional<Outcome> reported_outcome(LogIndex index) const;
+    [[nodiscard]] const OwnCommands& own_commands() const;
     // What its application says of this unit, until it says more or the node restarts. Throws InputError.
     void report_state(UnitState state);
     // Tells the consoles, outside the order. Nothing if too many wait here. Throws InputError.

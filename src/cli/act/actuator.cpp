@@ -42,6 +42,14 @@ bool only_lacks(const NodeView& view, LogIndex index) {
     return index < view.first_index || (index > view.delivered && !view.is_caught_up);
 }
 
+// A successor gives a command a new cursor, and cannot prove it. This unit has seen its proof.
+const Pending* inherited_copy(const Pending& command, const NodeView& view, std::span<const Pending> news) {
+    const auto copy = std::ranges::find(news, command.index, &Pending::index);
+    return command.index <= view.inherited && copy != news.end() && copy->payload == command.payload
+               ? &*copy
+               : nullptr;
+}
+
 }  // namespace
 
 Actuator::Actuator(Topic topic, std::optional<double> late_max_s, TopicState saved, Surroundings surroundings)
@@ -64,6 +72,7 @@ Actuator::Actuator(Topic topic, std::optional<double> late_max_s, TopicState sav
     for (Pending& command : state_.commands) {
         command.is_safe = is_safe(command);
         command.first_seen_s = command.since_s = around_.now_s();
+        command.keeps_time = true;
         command.may_have_happened |= state_.topic.once && command.cursor == interrupted_;
         if (command.cursor.empty()) {
             command.seen.expiry = Expiry::live;  // 3.0.0 kept the cursor of any last move that had an expiry
@@ -148,10 +157,13 @@ void Actuator::look() {
             if (other.is_running || other.state.companions.contains(state_.topic.name)) {
                 state_.companions.insert(other.state.topic.name);
             }
-            inbox.others.push_back(std::move(other.state.topic));
+            inbox.others.push_back(std::move(other.state));
         }
         InboxReading reading = read_on(inbox);
-        read_again(inbox);
+        node_passed_s_ = node_clock_s_ && reading.run == node_run_ ? reading.clock_s - *node_clock_s_ : 0;
+        node_clock_s_ = reading.clock_s;
+        read_again(inbox, reading);
+        drop_known(reading.commands);
         look_back(inbox, reading.commands);
         note_situation(view, reading, began_s);
         if (std::exchange(cursor_, reading.end) != reading.end &&
@@ -161,6 +173,9 @@ void Actuator::look() {
         }
         take_in(std::move(reading.commands));
     });
+    if (failure_) {
+        node_clock_s_.reset();
+    }
     const double now_s = around_.now_s();
     const double passed_s = now_s - std::exchange(situation_.now_s, now_s);
     for (Pending& command : state_.commands) {
@@ -214,62 +229,127 @@ InboxReading Actuator::read_on(const Inbox& inbox) {
     return std::move(*reading);
 }
 
-void Actuator::read_again(const Inbox& inbox) {
-    std::vector<Pending> commands = state_.commands;  // a look that fails must leave all their times alone
-    for (auto command = commands.begin(); command != commands.end();) {
-        const bool is_safe_position = command->moved_in && command->is_safe;
-        const bool is_settled =
-            is_safe_position || command->moved_in == around_.boot || command->cursor.empty();
-        if (is_settled && !state_.has_gone_back) {
-            ++command;
-        } else if (auto again = command->cursor.empty() ? std::nullopt : inbox.read_again(command->cursor)) {
-            renew(*command++, std::move(*again));
-        } else if (is_safe_position) {
-            command->cursor.clear();
-            command++->index = 0;  // it holds until the new history has another
-        } else if (command->is_safe && only_lacks(inbox.view, command->index)) {
-            command->was_early |= command->until_start_s() > 0;  // its time runs on here
-            Pending unseen = *command;
-            unseen.seen.since_stamp_s.reset();
-            renew(*command++, std::move(unseen));
-        } else {
-            command = commands.erase(command);
+void Actuator::read_again(const Inbox& inbox, const InboxReading& reading) {
+    std::vector<Pending> commands;  // a look that fails must leave all their times alone
+    for (Pending command : state_.commands) {
+        if (read_again(inbox, reading, command)) {
+            commands.push_back(std::move(command));
         }
     }
     state_.commands = std::move(commands);
 }
 
+bool Actuator::read_again(const Inbox& inbox, const InboxReading& reading, Pending& command) {
+    const bool is_safe_position = command.moved_in && command.is_safe;
+    const bool is_settled = is_safe_position || command.moved_in == around_.boot || command.cursor.empty();
+    if (is_settled && !state_.has_gone_back) {
+        return true;
+    }
+    if (has_read_ && !state_.has_gone_back && command.fits_no_topic()) {
+        return inbox.claimants(command.payload).empty();  // a new unit may find thousands
+    }
+    if (const Pending* const copy = inherited_copy(command, inbox.view, reading.commands);
+        copy != nullptr && command.is_safe && !command.moved_in) {
+        command.cursor = copy->cursor;
+    }
+    const bool may_read = !command.cursor.empty() && command.index >= inbox.view.first_index;
+    if (auto again = may_read ? inbox.read_again(command.cursor) : std::nullopt) {
+        if (command.index <= inbox.view.inherited && command.seen.applies) {
+            again->seen.is_proven = again->seen.applies = true;
+        }
+        renew(command, std::move(*again));
+        command.read_through = inbox.view.delivered;
+        return true;
+    }
+    if (is_safe_position) {
+        command.cursor.clear();
+        command.index = 0;  // it holds until the new history has another
+        return true;
+    }
+    if (!command.is_safe || !only_lacks(inbox.view, command.index)) {
+        return false;
+    }
+    command.keeps_time = true;
+    Pending unseen = command;
+    unseen.seen.since_stamp_s.reset();
+    unseen.seen.precedes_skipped =
+        command.request.start_s &&
+        reading.skipped > std::max(state_.commands.back().index, command.read_through);
+    renew(command, std::move(unseen));
+    return true;
+}
+
+// Going back, it reads again what it has dealt with. The outcomes of the oldest may be forgotten.
+void Actuator::drop_known(std::vector<Pending>& news) const {
+    if (state_.has_gone_back) {
+        const auto known = std::find_if(news.rbegin(), news.rend(), [&](const Pending& command) {
+            return state_.was_done(command.cursor).has_value() ||
+                   std::ranges::count(state_.commands, command.cursor, &Pending::cursor) > 0;
+        });
+        news.erase(news.begin(), known.base());
+    }
+}
+
 // The cursor may have passed the safe position that is now the last one commanded: what followed it was given
 // up with its history, or 3.0.0 had no proof of it.
 void Actuator::look_back(const Inbox& inbox, std::vector<Pending>& news) {
-    if ((has_read_ && !state_.has_gone_back) || state_.topic.once || cursor_.empty() ||
-        !inbox.view.is_caught_up || !state_.commands.empty()) {
+    const bool has_position = std::ranges::any_of(state_.commands, [&](const Pending& command) {
+        return !state_.has_gone_back || (command.moved_in && (command.is_safe || !command.cursor.empty()));
+    });
+    if ((has_read_ && !state_.has_gone_back) || state_.topic.once ||
+        (cursor_.empty() && state_.outcomes.empty()) || !inbox.view.is_caught_up || has_position) {
         return;
     }
     std::vector<Pending> passed = inbox.read_after("").value_or(InboxReading{}).commands;
+    const LogIndex end = news.empty() ? inbox.view.delivered + 1 : news.front().index;
     std::erase_if(passed, [&](const Pending& command) {
-        return command.index > inbox.view.delivered ||
-               (!news.empty() && command.index >= news.front().index) || !command.request.fault.empty() ||
-               (state_.has_gone_back && state_.was_done(command.cursor) == false);
+        return command.index >= end || !command.request.fault.empty() ||
+               std::ranges::count(state_.commands, command.cursor, &Pending::cursor) > 0;
     });
-    if (passed.empty() || !is_safe(passed.back()) || passed.back().seen.reported == Outcome::failed ||
-        (!state_.has_gone_back && state_.was_done(passed.back().cursor).has_value())) {
-        return;
+    for (Pending& command : last_safe_ones(std::move(passed))) {
+        if (state_.was_done(command.cursor) == true) {
+            command.seen.reported = Outcome::done;
+        }
+        std::erase_if(state_.outcomes, [&](const auto& outcome) { return outcome.first == command.cursor; });
+        command.is_timely = std::erase(state_.overtaken, command.cursor) > 0;
+        news.insert(news.begin(), std::move(command));
     }
-    if (std::erase(state_.outcomes, std::pair{passed.back().cursor, true}) > 0) {
-        passed.back().seen.reported = Outcome::done;
+}
+
+std::vector<Pending> Actuator::last_safe_ones(std::vector<Pending> passed) const {
+    std::vector<Pending> found;
+    bool may_revive = state_.has_gone_back;  // nothing that the log still has can have overtaken it
+    for (; !passed.empty() && (found.empty() || found.back().until_start_s() > 0); passed.pop_back()) {
+        const Pending& command = passed.back();
+        const bool was_overtaken = may_revive && std::ranges::count(state_.overtaken, command.cursor) > 0;
+        const std::optional<bool> was_done = state_.was_done(command.cursor);
+        const bool is_revived = was_overtaken && is_safe(command);
+        const bool has_ended =
+            command.seen.reported == Outcome::failed || (!state_.has_gone_back && was_done);
+        if (state_.has_gone_back && was_done == false && !is_revived) {
+            may_revive &= was_overtaken || is_safe(command) || !command.seen.applies;
+        } else if (is_revived || (is_safe(command) && !has_ended)) {
+            found.push_back(command);
+        } else {
+            break;
+        }
     }
-    news.insert(news.begin(), std::move(passed.back()));
+    return found;
 }
 
 void Actuator::renew(Pending& command, Pending again) const {
     const Sighting& before = command.seen;
     if (command.is_safe) {  // a time that was known here runs on, though the node forgets it
-        const double passed_s = command.was_early ? around_.now_s() - situation_.now_s : 0;
+        const bool goes_by_node = !before.since_stamp_s && node_passed_s_ > 0;
+        const double since_look_s = goes_by_node ? node_passed_s_ : around_.now_s() - situation_.now_s;
+        const double passed_s = command.keeps_time ? since_look_s : 0;
         again.seen.since_stamp_min_s = std::max(
             again.seen.since_stamp_min_s, before.since_stamp_s.value_or(before.since_stamp_min_s) + passed_s);
     }
-    if (has_read_ || (again.seen.reported == Outcome::done && again.until_start_s() > 0)) {
+    // A report that its file knows nothing of is its own only if the card was full. Nor would another topic
+    // have saved its failure then.
+    if (has_read_ || again.seen.has_partner_failed ||
+        (again.seen.reported == Outcome::done && again.until_start_s() > 0)) {
         again.seen.reported = before.reported;
     }
     command.request = std::move(again.request);
@@ -310,18 +390,12 @@ void Actuator::note_situation(const NodeView& view, const InboxReading& reading,
 void Actuator::take_in(std::vector<Pending> commands) {
     const auto is_reported = [](const Pending& command) { return command.seen.reported.has_value(); };
     state_.was_lost |= is_new_ && std::ranges::any_of(commands, is_reported);
-    if (state_.has_gone_back) {
-        std::erase_if(commands, [&](const Pending& command) {
-            return state_.was_done(command.cursor).has_value() ||
-                   std::ranges::count(state_.commands, command.cursor, &Pending::cursor) > 0;
-        });
-    }
     const auto was_found = [&](const Pending& command) {
         return command.index <= found_through_.value_or(command.index);
     };
     for (Pending& command : commands) {
         command.first_seen_s = command.since_s = around_.now_s();
-        command.is_timely = command.cursor == state_.timely;
+        command.is_timely |= command.cursor == state_.timely;
         if (has_read_ && !is_new_ && !state_.has_gone_back) {
             command.seen.reported.reset();  // it is news here, so that is another reader's
         }
@@ -340,8 +414,12 @@ void Actuator::take_in(std::vector<Pending> commands) {
         command.was_found = was_found(command) && !command.was_early;
         // Another reader's "done" must neither hasten a move, nor stand for a safe event.
         const bool is_early = command.late_s().value_or(0) < 0;
-        if (command.seen.reported == Outcome::done && (is_early || (state_.topic.once && command.is_safe))) {
+        if (command.seen.reported == Outcome::done &&
+            (is_early || (state_.topic.once && command.is_safe && !command.may_have_happened))) {
             command.seen.reported.reset();
+        }
+        if (is_early && !command.partners.empty()) {
+            command.seen.reported.reset();  // whatever had called it off here would do so again
         }
         // A move that could not be saved left nothing in the file.
         if (!has_read_ && !command.moved_in && command.seen.applies && command.request.fault.empty() &&
@@ -358,10 +436,17 @@ void Actuator::take_in(std::vector<Pending> commands) {
 void Actuator::note_times(Pending& command) const {
     const bool is_early = command.late_s().value_or(0) < 0;
     command.was_early |= is_early;
+    command.keeps_time |= is_early;
     command.may_have_happened &= !is_early;
     if (command.is_safe && command.seen.expiry == Expiry::expired) {
         const double then_s = command.seen.since_stamp_min_s - (situation_.now_s - command.first_seen_s);
         command.is_timely |= then_s < command.seen.expires_after_s;
+    }
+    if (command.is_safe) {
+        // It may have been waiting for its start at the unit that this one replaces.
+        const bool was_waiting = command.request.start_s && command.seen.before_installation &&
+                                 situation_.is_caught_up && !command.seen.failed_before;
+        command.is_timely |= command.seen.came_in_time || was_waiting;
     }
     // In doubt, a safe one counts as having come in time.
     command.is_timely |= command.seen.expiry == Expiry::live || (command.seen.expiry == Expiry::unknown &&
@@ -380,9 +465,16 @@ std::optional<Pending> Actuator::settle() {
         state_.begun.clear();  // its command now has the record
     }
     for (auto fate = fates.begin(); Pending & command : state_.commands) {
-        const auto& [kind, reason] = *fate++;
+        const auto& [kind, reason, is_overtaken] = *fate++;
         if (kind == Fate::Kind::failed) {
             record(command, reason);
+            if (command.seen.precedes_skipped) {  // its node takes no report on it
+                around_.raise_event(fmt::format("dropped command {}", command.index));
+            }
+            if (is_overtaken) {
+                state_.overtaken.push_back(command.cursor);
+                keep_last(state_.overtaken, outcomes_max);
+            }
             // A unit that this one replaces may have carried out those from before its installation.
             if (!command.seen.before_installation && !command.seen.reported) {
                 reports.push_back({command.cursor, false, reason});
@@ -428,6 +520,9 @@ void Actuator::plan_for(Pending& command, Fate::Kind kind) {
 bool Actuator::try_move(const Pending& command) {
     const NodeId unit = state_.unit;
     const std::string position = std::exchange(state_.position, unknown_position);
+    if (state_.topic.once && command.is_safe) {
+        std::ranges::find(state_.commands, command.cursor, &Pending::cursor)->may_have_happened = true;
+    }
     if (!save() && state_.topic.once && !command.is_safe) {
         const std::string failure = "cannot save its state";  // a restart could repeat it
         record(command, failure);
@@ -528,8 +623,7 @@ std::vector<OtherTopic> Actuator::other_topics() const {
     std::vector<OtherTopic> others = around_.other_topics();
     std::erase_if(others, [&](const OtherTopic& other) {
         return !other.is_running && !state_.companions.contains(other.state.topic.name) &&
-               other.state.topic.actions == state_.topic.actions &&
-               (other.state.program == state_.program || other.state.program.empty());
+               other.state.topic.actions == state_.topic.actions && other.state.program == state_.program;
     });
     return others;
 }

@@ -15,6 +15,7 @@ struct Surroundings {
     std::function<std::vector<OtherTopic>()> other_topics;
     std::function<double()> now_s;
     std::function<void(const std::string&)> note;
+    std::function<void(const std::string&)> raise_event;
     std::string boot;     // names this boot of the machine
     std::string program;  // as in TopicState
 };
@@ -38,8 +39,13 @@ private:
     void look();
     void serve(NodeId unit);
     [[nodiscard]] InboxReading read_on(const Inbox& inbox);
-    void read_again(const Inbox& inbox);
+    void read_again(const Inbox& inbox, const InboxReading& reading);
+    // False if it no longer counts.
+    [[nodiscard]] bool read_again(const Inbox& inbox, const InboxReading& reading, Pending& command);
+    void drop_known(std::vector<Pending>& news) const;
     void look_back(const Inbox& inbox, std::vector<Pending>& news);
+    // Newest first, back to one that is due.
+    [[nodiscard]] std::vector<Pending> last_safe_ones(std::vector<Pending> passed) const;
     void renew(Pending& command, Pending again) const;
     void take_in(std::vector<Pending> commands);
     void note_situation(const NodeView& view, const InboxReading& reading, double began_s);
@@ -69,6 +75,8 @@ private:
     bool has_read_ = false;    // to the log's end
     std::string cursor_;       // past the saved one only by entries that mean nothing here
     std::string node_run_;
+    std::optional<double> node_clock_s_;  // at the last look. On a simulated medium it is the faster one
+    double node_passed_s_ = 0;
     std::optional<LogIndex> found_through_;  // what the log held when this process or its node started
     double save_s_ = 0;                      // the longest that a save has taken
     // Of the last decision.

@@ -7,6 +7,8 @@ namespace {
 
 constexpr const char* too_old = "too old";
 constexpr const char* interrupted = "interrupted";
+// A new unit's topics are set up one after the other, perhaps by hand.
+constexpr double setting_up_s = 600;
 
 // What a command is worth by itself.
 struct Ruling {
@@ -27,6 +29,7 @@ struct Later {
     bool is_wanted = false;
     bool is_doubted = false;
     bool bars_unsafe = false;
+    bool may_bar_unsafe = false;
     bool has_move = false;
     std::optional<double> calling_off_s;  // the earliest stamp of one that calls a waiting unsafe one off
     bool has_untold_safe_start = false;
@@ -45,6 +48,11 @@ bool has_moved(const Pending& command) {
 
 bool is_due(const Pending& command) {
     return has_moved(command) || command.until_start_s() <= 0;
+}
+
+bool may_await_its_topic(const Pending& command, const Situation& now) {
+    return command.fits_no_topic() && command.was_found &&
+           now.now_s - command.first_seen_s < (command.seen.before_installation ? setting_up_s : settle_s);
 }
 
 Ruling rule_on_expiry(Expiry expiry) {
@@ -78,8 +86,9 @@ Ruling rule_on_time(const Pending& command, const Situation& now) {
 
 Ruling rule_on_unsafe(const Pending& command, const Situation& now) {
     // While this process runs, a failure that it does not know of is another topic's.
-    if (command.seen.reported == Outcome::failed && !command.moved_in &&
-        (command.partners.empty() || command.was_found)) {
+    const bool has_failed =
+        command.seen.reported == Outcome::failed && (command.partners.empty() || command.was_found);
+    if ((has_failed || command.seen.failed_before) && !command.moved_in) {
         return {Ruling::Kind::refused, "failed before"};
     }
     if (!command.moved_in && command.seen.waited_s.value_or(now.within_s) >= now.within_s) {
@@ -108,6 +117,12 @@ Ruling rule_on(const Pending& command, const Later& later, const Situation& now)
     }
     if (!command.seen.applies) {
         return {Ruling::Kind::unusable, "cannot tell if it applies"};
+    }
+    if (command.seen.precedes_skipped) {
+        return {Ruling::Kind::unusable, "a later command was skipped"};
+    }
+    if (command.is_safe && command.may_have_happened && is_due(command)) {
+        return {Ruling::Kind::refused, interrupted};
     }
     if (command.is_safe) {
         const bool came_late =
@@ -149,6 +164,11 @@ bool may_move_safely(const Pending& command, const Later& later, const Situation
 }
 
 bool may_move_unsafely(const Pending& command, const Situation& now) {
+    // The mesh may remember that an earlier unit refused it.
+    if (command.seen.before_installation && command.was_found && !now.once && !command.moved_in &&
+        !has_lasted(command.since_s, settle_s, now)) {
+        return false;
+    }
     if (has_moved(command) || !command.late_s()) {
         return is_last_word(command, now);
     }
@@ -181,8 +201,7 @@ bool is_superseded(const Pending& command, const Later& later) {
 
 Fate fate_of(const Pending& command, const Ruling& ruling, const Later& later, const Situation& now) {
     const auto end = [&](std::string reason) {
-        if (command.may_have_happened && !command.is_safe && command.seen.applies &&
-            command.request.fault.empty()) {
+        if (command.may_have_happened && command.seen.applies && command.request.fault.empty()) {
             reason = interrupted;  // any other would tell its sender to send it again
         }
         return has_moved(command) ? Fate{Fate::Kind::over} : Fate{Fate::Kind::failed, std::move(reason)};
@@ -191,7 +210,9 @@ Fate fate_of(const Pending& command, const Ruling& ruling, const Later& later, c
         return end(ruling.reason);
     }
     if (is_superseded(command, later)) {
-        return end(command.request.start_s ? "called off" : "superseded");
+        Fate fate = end(command.request.start_s ? "called off" : "superseded");
+        fate.is_overtaken = ruling.kind == Ruling::Kind::good;
+        return fate;
     }
     if (command.moved_in == now.boot) {
         return {Fate::Kind::in_force};
@@ -202,13 +223,13 @@ Fate fate_of(const Pending& command, const Ruling& ruling, const Later& later, c
     if (!is_due(command)) {
         return {Fate::Kind::early};
     }
-    const bool may_move =
-        command.is_safe ? may_move_safely(command, later, now) : may_move_unsafely(command, now);
+    const bool may_move = command.is_safe ? may_move_safely(command, later, now)
+                                          : !later.may_bar_unsafe && may_move_unsafely(command, now);
     return {may_move && !later.has_move ? Fate::Kind::move : Fate::Kind::held};
 }
 
 void add(Later& later, const Pending& command, const Ruling& ruling, const Fate& fate, const Situation& now) {
-    if (now.once && command.request.claim != Request::Claim::own && command.request.fault == not_understood) {
+    if (now.once && command.fits_no_topic()) {
         return;  // a siren that stays silent is the worse failure
     }
     const bool is_unusable = ruling.kind == Ruling::Kind::unusable;
@@ -222,7 +243,7 @@ void add(Later& later, const Pending& command, const Ruling& ruling, const Fate&
         return;
     }
     later.bars_unsafe = true;
-    later.has_moved |= has_moved(command);
+    later.has_moved |= has_moved(command) || (command.is_safe && ruling.kind == Ruling::Kind::refused);
     later.has_move |= fate.kind == Fate::Kind::move;
     later.is_doubted |= fate.kind == Fate::Kind::doubted;
     if (fate.kind == Fate::Kind::move || fate.kind == Fate::Kind::held) {
@@ -245,6 +266,11 @@ std::vector<Fate> decide(std::span<const Pending> commands, const Situation& now
     Later later;
     for (std::size_t place = commands.size(); place-- > 0;) {
         const Pending& command = commands[place];
+        if (!later.has_moved && may_await_its_topic(command, now)) {
+            fates[place] = {Fate::Kind::doubted};
+            later.may_bar_unsafe = !now.once;
+            continue;
+        }
         const Ruling ruling = rule_on(command, later, now);
         fates[place] = fate_of(command, ruling, later, now);
         add(later, command, ruling, fates[place], now);

@@ -44,7 +44,8 @@ struct Fate {
         failed,
     };
     Kind kind = Kind::held;
-    std::string reason;  // if it has failed
+    std::string reason;         // if it has failed
+    bool is_overtaken = false;  // by a later command, and nothing else is wrong with it
 };
 
 // The fate of each command. They are in the log's order, and at most one is to move.

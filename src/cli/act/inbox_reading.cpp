@@ -52,6 +52,8 @@ double since_stamp_min_of(const Json& entry) {
 
 Sighting sighting_of(const Json& entry, const NodeView& view) {
     const Stamp stamp = entry.at("stamp");
+    // One that only waited at its console meanwhile has reached no earlier unit.
+    const bool is_later = view.installed && stamp > *view.installed && entry.at("index") > view.inherited;
     Sighting seen{
         .is_proven = entry.at("authenticated"),
         .awaits_proof = entry.value("awaits_proof", false),
@@ -65,8 +67,10 @@ Sighting sighting_of(const Json& entry, const NodeView& view) {
         .since_stamp_s = field_of<double>(entry, "since_stamp_s"),
         .since_stamp_min_s = since_stamp_min_of(entry),
         .expires_after_s = field_of<double>(entry, "expires_after_s"),
-        .before_installation = entry.at("before_installation"),
-        .is_surely_before_installation = entry.at("vs_installation") == "before"};
+        .came_in_time = entry.value("came_in_time", false),
+        .before_installation = !is_later && entry.at("before_installation") == true,
+        .is_surely_before_installation = !is_later && entry.at("vs_installation") == "before",
+        .failed_before = !is_later && entry.value("failed_before", false)};
     if (entry.contains("reported")) {
         seen.reported = entry.at("reported") == "done" ? Outcome::done : Outcome::failed;
     }
@@ -87,11 +91,9 @@ std::optional<Pending> pending_of(const Json& entry, const Inbox& inbox) {
     const std::vector<std::string> names{
         std::to_string(fmt::underlying(inbox.view.id)),
         entry.contains("own_name") ? field_of<std::string>(entry, "own_name").value_or("") : inbox.view.name};
-    for (const Topic& other : inbox.others) {
-        if (read_request(command.payload, other, names).claim == Request::Claim::own) {
-            command.partners.push_back(other.name);
-        }
-    }
+    command.partners = inbox.claimants(command.payload);
+    command.seen.has_partner_failed = std::ranges::any_of(
+        inbox.others, [&](const TopicState& other) { return other.was_done(command.cursor) == false; });
     command.request = read_request(command.payload, inbox.topic, names);
     if (command.request.claim != Request::Claim::own) {
         // A zone's command may be for its other members.
@@ -113,6 +115,8 @@ NodeView view_node(const NodeCall& node) {
                   .slowdown = status.at("radio").at("slowdown"),
                   .is_caught_up = status.at("caught_up"),
                   .first_index = status.at("first_index"),
+                  .inherited = status.value("inherited", LogIndex{}),
+                  .installed = field_of<Stamp>(status, "installed"),
                   .delivered = status.at("delivered"),
                   .newest = status.at("newest_index"),
                   .is_refilling = status.at("entries_missing") > 0,
@@ -126,6 +130,16 @@ NodeView view_node(const NodeCall& node) {
     view.lacks_nothing =
         view.is_in_touch && !view.is_refilling && view.newest <= view.delivered && status.at("backlog") == 0;
     return view;
+}
+
+std::vector<std::string> Inbox::claimants(std::string_view payload) const {
+    std::vector<std::string> names;
+    for (const TopicState& other : others) {
+        if (read_request(payload, other.topic, {}).claim == Request::Claim::own) {
+            names.push_back(other.topic.name);
+        }
+    }
+    return names;
 }
 
 std::optional<Pending> Inbox::read_again(const std::string& cursor) const {
@@ -149,8 +163,12 @@ std::optional<InboxReading> Inbox::read_after(const std::string& cursor) const {
     entries.pop_back();
     InboxReading reading{.end = end.at("cursor"),
                          .run = end.value("run", ""),
+                         .clock_s = end.value("clock_s", 0.0),
                          .live = field_of<LogIndex>(end, "newest_live").value_or(0),
                          .off_roster = field_of<LogIndex>(end, "newest_off_roster").value_or(0)};
+    if (end.contains("newest_skipped")) {
+        reading.skipped = field_of<LogIndex>(end, "newest_skipped").value_or(0);
+    }
     if (!end.at("newest_unjudged")
              .is_null()) {  // nobody may obey those, but they bar an unsafe action, and their senders wait
         entries = lines_of(

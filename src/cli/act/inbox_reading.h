@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cli/act/choice.h"
+#include "cli/act/topic_state.h"
 #include "daemon/client/api_client.h"
 
 namespace emberline::act {
@@ -14,6 +15,8 @@ struct NodeView {
     int slowdown = 1;
     bool is_caught_up = false;
     LogIndex first_index = 1;
+    LogIndex inherited = 0;  // so many entries are from the mesh that this one succeeds
+    std::optional<Stamp> installed;
     LogIndex delivered = 0;
     LogIndex newest = 0;  // that it knows of
     bool is_refilling = false;
@@ -27,8 +30,10 @@ struct InboxReading {
     std::vector<Pending> commands;  // of the topic, oldest first
     std::string end;                // the cursor of the log's last entry
     std::string run;                // changes when the node restarts
+    double clock_s = 0;             // steady within that
     LogIndex live = 0;              // as in Situation
     LogIndex off_roster = 0;
+    LogIndex skipped = 0;  // the newest command to the unit that its node knows it has skipped
 };
 
 // This and Inbox throw CommandFailure if the node gives no answer for now.
@@ -40,7 +45,10 @@ struct Inbox {
     const NodeCall& node;
     const NodeView& view;
     const Topic& topic;
-    std::vector<Topic> others;
+    std::vector<TopicState> others;
+
+    // The other topics that it is for.
+    [[nodiscard]] std::vector<std::string> claimants(std::string_view payload) const;
 
     // Both give nothing if the node has given up the history, or the mesh, of that cursor.
     // An empty one is the log's start.

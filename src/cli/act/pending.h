@@ -20,8 +20,12 @@ struct Sighting {
     std::optional<double> since_stamp_s;
     double since_stamp_min_s = 0;
     std::optional<double> expires_after_s;  // its stamp
-    bool before_installation = false;
+    bool came_in_time = false;              // to the node
+    bool before_installation = false;       // an earlier unit or data folder may have had it
     bool is_surely_before_installation = false;
+    bool failed_before = false;  // there
+    bool has_partner_failed = false;
+    bool precedes_skipped = false;    // it waits, and the node has skipped a later command to the unit
     std::optional<Outcome> reported;  // the node's record, which stands in for one that was lost here
 };
 
@@ -39,13 +43,18 @@ struct Pending {
     bool is_safe = false;
     std::vector<std::string> partners;  // the unit's other topics that it is for
     Sighting seen;
-    bool was_found = false;  // due when the unit started, so it is the position to take
-    bool was_early = false;  // seen before its start time; if it is unsafe, since its node started
+    LogIndex read_through = 0;  // no command until there has gone unseen since this one
+    bool was_found = false;     // due when the unit started, so it is the position to take
+    bool was_early = false;     // seen before its start time; if it is unsafe, since its node started
     std::optional<LogIndex> known_at_start;  // no later entry was given before its start time
+    bool keeps_time = false;                 // this process counts its wait, if the node cannot
     bool is_doubted = false;
     double first_seen_s = 0;  // by this process
     double since_s = 0;       // when it was first seen, or `is_doubted` last changed
 
+    [[nodiscard]] bool fits_no_topic() const {
+        return request.claim != Request::Claim::own && request.fault == not_understood;
+    }
     // Past its start time. Nothing if it has none, or the node cannot tell.
     [[nodiscard]] std::optional<double> late_s() const {
         return request.start_s && seen.since_stamp_s ? std::optional{*seen.since_stamp_s - *request.start_s}

@@ -138,11 +138,23 @@ bool ends_in_name(std::string_view text, const std::vector<std::string>& unit_na
     return false;
 }
 
-// Whether a pair comes first, with no other word before its name.
+// Whether a pair comes first, and no sentence before it. A unit may not know the others' names, so any words
+// pass for one if they have no punctuation, but for the point of such as "Mt.".
 bool starts_with_pair(std::string_view text, const std::vector<std::string>& unit_names) {
-    const std::string_view name = trimmed(text.substr(0, text.find('=')));
-    return name.find_first_of(word_ends) == std::string_view::npos ||
-           std::ranges::count(unit_names, plain_name(name), plain_name) > 0;
+    constexpr std::size_t abbreviation_max = 2;
+    std::string_view name = trimmed(text.substr(0, text.find('=')));
+    if (std::ranges::count(unit_names, plain_name(name), plain_name) > 0) {
+        return true;
+    }
+    while (!name.empty()) {
+        const std::string_view word = take(name, name.find_first_of(word_ends));
+        const std::string_view gap = take(name, name.find_first_not_of(word_ends));
+        if (gap.find_first_not_of(' ') != std::string_view::npos && gap != "." &&
+            (gap != ". " || word.size() > abbreviation_max)) {
+            return false;
+        }
+    }
+    return true;
 }
 
 // Whether the words after an unsafe position are meant as start times, even if they are mistyped.

@@ -1,10 +1,29 @@
 #include "cli/act/topic_state.h"
 
+#include <algorithm>
+#include <cmath>
 #include <nlohmann/json.hpp>
 
 namespace emberline::act {
 
 using Json = nlohmann::json;
+
+namespace {
+
+// Of a safe command's wait, which runs on from there if its node can no longer tell. Steps spare the card.
+double wait_done_s(const Pending& command) {
+    constexpr double step_min_s = 5;
+    constexpr double steps_max = 200;
+    if (!command.is_safe || !command.request.start_s) {
+        return 0;
+    }
+    const double wait_s = *command.request.start_s;
+    const double step_s = std::max(step_min_s, wait_s / steps_max);
+    return std::clamp(wait_s - std::ceil(command.until_start_s() / step_s) * step_s, 0.0,
+                      std::max(wait_s, 0.0));
+}
+
+}  // namespace
 
 // NOLINTBEGIN(misc-use-internal-linkage): the library finds them by their arguments' namespace
 void to_json(Json& json, const Pending& command) {
@@ -19,7 +38,7 @@ void to_json(Json& json, const Pending& command) {
             {"applies", command.seen.applies},
             {"is_timely", command.is_timely},
             {"has_expired", command.seen.expiry == Expiry::expired},
-            {"is_due", command.is_safe && command.until_start_s() <= 0},
+            {"wait_done_s", wait_done_s(command)},
             {"may_be_outdated", command.may_be_outdated},
             {"may_have_happened", command.may_have_happened},
             {"moved_in", command.moved_in ? Json(*command.moved_in) : Json{}}};
@@ -40,7 +59,7 @@ void from_json(const Json& json, Pending& command) {
                         .expiry = json.at("has_expired") ? Expiry::expired : Expiry::unknown}};
     if (!json.at("start_s").is_null()) {
         command.request.start_s = json.at("start_s").get<double>();
-        command.seen.since_stamp_min_s = json.value("is_due", false) ? *command.request.start_s : 0;
+        command.seen.since_stamp_min_s = json.value("wait_done_s", 0.0);
     }
     if (!json.at("moved_in").is_null()) {
         command.moved_in = json.at("moved_in").get<std::string>();
@@ -50,7 +69,7 @@ void from_json(const Json& json, Pending& command) {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Topic, name, actions, safe, once)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Report, cursor, is_done, reason, partners)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TopicState, topic, program, companions, unit, boot, cursors, has_gone_back,
-                                   was_lost, commands, outcomes, owed, position, timely, begun)
+                                   was_lost, commands, outcomes, overtaken, owed, position, timely, begun)
 // NOLINTEND(misc-use-internal-linkage)
 
 namespace {
@@ -93,6 +112,7 @@ std::optional<TopicState> parse_topic_state(std::string_view text) {
         if (state.contains("last_move")) {
             upgrade_from_3_0_0(state);
         }
+        state.emplace("overtaken", Json::array());
         return state.get<TopicState>();
     } catch (const Json::exception&) {
         return std::nullopt;

@@ -52,7 +52,8 @@ bool FolderAge::follow(std::span<const Era> eras) {
 }
 
 bool FolderAge::note_uptime(Duration uptime) {
-    const Stamp age = age_at_boot_ + surely_passed(uptime / stamp_tick);
+    uptime_ = uptime;
+    const Stamp age = age_min();
     const bool is_due = age >= age_saved_ + std::max(saving_gap_min, age_saved_ / saving_share);
     age_saved_ = is_due ? age : age_saved_;
     return is_due;

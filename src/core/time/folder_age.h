@@ -36,6 +36,7 @@ public:
     bool note_uptime(Duration uptime);
 
     [[nodiscard]] Stamp installed() const { return installed_; }
+    [[nodiscard]] Stamp age_min() const { return age_at_boot_ + surely_passed(uptime_ / stamp_tick); }
     [[nodiscard]] bool may_follow_submission(const Entry& entry, Pace pace) const;
 
 private:
@@ -58,6 +59,7 @@ private:
     Stamp installed_;
     Stamp age_at_boot_ = 0;
     Stamp age_saved_ = 0;
+    Duration uptime_{};
     std::vector<Span> spans_;
 };
 

@@ -8,6 +8,7 @@
 #include "core/base/require.h"
 #include "core/base/short_text.h"
 #include "core/service/read/cursor.h"
+#include "core/service/receipt/own_commands.h"
 #include "daemon/api/documents.h"
 #include "daemon/api/target_words.h"
 #include "table/text.h"
@@ -384,6 +385,9 @@ std::string LogRoutes::lines_of(Reader& reader, const std::vector<Entry>& entrie
         Document document = entry_document(host_.config().mesh, entry, host_.freshness(now, entry));
         if (const NodeId self = host_.config().id; std::ranges::count(entry.targets, self) > 0) {
             document["own_name"] = text_or_null(host_.node().roster().name_at(self, entry.index));
+            const OwnCommands& own = host_.node().own_commands();
+            document["came_in_time"] = own.knows(OwnCommands::Fact::came_in_time, entry.index);
+            document["failed_before"] = own.knows(OwnCommands::Fact::failed_before, entry.index);
         }
         if (const std::optional<Outcome> outcome = host_.node().reported_outcome(entry.index)) {
             document["reported"] = word_for(*outcome);
@@ -412,9 +416,12 @@ void LogRoutes::finish(const ReaderPointer& reader, Instant now) {
         {"end", true},
         {"cursor", cursor_text(*cursor)},
         {"run", run_},
+        {"clock_s",
+         std::chrono::duration<double>{Pace{host_.config().radio}.real(now.time_since_epoch())}.count()},
         {"newest_live", index_or_null(newest_live(now, reader->last))},
         {"newest_off_roster",
          index_or_null(newest_off_roster(host_.node().roster(), host_.config(), reader->last))},
+        {"newest_skipped", index_or_null(host_.node().own_commands().newest_skipped())},
         {"newest_unjudged", index_or_null(std::max(reader->newest_unjudged, reader->held_at))}};
     reader->exchange->stream(to_line(end), [reader] { reader->exchange->end_stream(); });
 }

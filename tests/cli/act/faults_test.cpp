@@ -307,5 +307,15 @@ TEST(Event, HappensOnceThoughItsFileIsLostOrItsCursorGoesBack) {
     }
 }
 
+TEST(Gate, ACloseThatReachedItsNodeInTimeDoesNotExpireWhileActIsDown) {
+    for (const auto& [text, report] : {std::pair{"close", "1 done"}, {"open", "1 too old"}}) {
+        UnitRig gate;
+        gate.add(text, {{"expiry", "expired"}, {"came_in_time", true}});
+        gate.restart();
+        gate.step();
+        EXPECT_EQ(gate.reports, Words{report});
+    }
+}
+
 }  // namespace
 }  // namespace emberline::act

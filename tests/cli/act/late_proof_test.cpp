@@ -1,6 +1,5 @@
-// A swapped gate, whose last command has yet to get its console's signature.
+// A swapped gate, which lacks the old one's key and its records.
 #include "cli/act/unit_rig.h"
-#include "support/open_bug.h"
 
 namespace emberline::act {
 namespace {
@@ -56,13 +55,33 @@ TEST(SwappedGate, AwaitsNoProofOfACommandThatItCouldNotObey) {
     EXPECT_THAT(gate.reports, testing::UnorderedElementsAre("1 done", "2 not authenticated"));
 }
 
-TEST(SwappedGate, OpenBugKeepsATimedCloseThatReachedTheOldUnitInTime) {
+TEST(SwappedGate, KeepsATimedCloseThatReachedTheOldUnitInTime) {
     UnitRig gate;
     gate.add("close *=70", {{"expiry", "expired"}, {"before_installation", true}, {"since_stamp_s", 30}});
     gate.step_at({0, 10});
     gate.log[0]["since_stamp_s"] = 70;
     gate.step_at({40, 45, 70});
-    expect_open_bug([&] { EXPECT_EQ(gate.reports, Words{"1 done"}); });
+    EXPECT_EQ(gate.reports, Words{"1 done"});
+}
+
+TEST(SwappedGate, AnOpenThatWasRefusedStaysSoAfterASwap) {
+    UnitRig gate;
+    gate.add("open", {{"age_min_s", 65}, {"age_max_s", 66}});
+    gate.step();
+    ASSERT_EQ(gate.reports, Words{"1 too old"});
+    gate.swap();
+    gate.step_at({1, 10, 30});
+    EXPECT_EQ(gate.moves, Words{});
+}
+
+TEST(SwappedGate, AnswersACommandThatOnlyWaitedAtItsConsoleDuringTheSwap) {
+    UnitRig gate;
+    gate.status["installed"] = 5;
+    for (const int stamp : {5, 6}) {
+        gate.add("open", {{"before_installation", true}, {"stamp", stamp}, {"waited_s", 255}});
+    }
+    gate.step();
+    EXPECT_EQ(gate.reports, Words{"2 too old"});
 }
 
 }  // namespace

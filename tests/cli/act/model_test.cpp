@@ -36,7 +36,7 @@ Given* wanted(std::vector<Given>& log, int now_s) {
         if (is_called_off || due_s > now_s) {
             continue;
         }
-        if (one->sort == Sort::safe ? one->is_done || !bars_safe : !one->is_refused && !bars_unsafe) {
+        if (!one->is_refused && (one->sort == Sort::safe ? one->is_done || !bars_safe : !bars_unsafe)) {
             return one;
         }
         if (one->is_done) {
@@ -130,7 +130,7 @@ private:
             position_ = 0;
             for (Given& one : log_) {
                 const bool is_past = unit_.topic.once && one.stamp_s + one.start_s <= now_s;
-                one.is_refused = one.sort > Sort::late || is_past;
+                one.is_refused |= is_past;
                 one.is_done = false;
             }
         } else if (fault == Fault::freeze) {

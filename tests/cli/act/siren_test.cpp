@@ -142,5 +142,32 @@ TEST_F(Siren, DoesNotSoundForWhatItMissed) {
     EXPECT_EQ(reports, Words{"1 too old"});
 }
 
+TEST(Event, ASafeEventHappensOnceThoughActIsKilledDuringIt) {
+    Topic topic = siren_topic();
+    topic.safe = "sound";
+    UnitRig siren{topic};
+    std::string in_mid_move;
+    siren.before = [&](const std::string& event) {
+        in_mid_move = event == "run" ? siren.saved : in_mid_move;
+    };
+    siren.add("sound");
+    siren.step();
+    siren.saved = in_mid_move;
+    siren.log.back().erase("reported");
+    siren.restart();
+    siren.step_at({1, 30});
+    EXPECT_EQ(siren.moves, Words{"sound"});
+    EXPECT_EQ(siren.reports.back(), "1 interrupted");
+}
+
+TEST(Event, OrItsUnitIsSwapped) {
+    UnitRig siren{siren_topic()};
+    siren.add("stop");
+    siren.step();
+    siren.swap();
+    siren.step_at({1, 10, 30});
+    EXPECT_EQ(siren.moves, Words{"stop"});
+}
+
 }  // namespace
 }  // namespace emberline::act

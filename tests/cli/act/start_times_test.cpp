@@ -135,5 +135,21 @@ TEST(Event, IsEndedByASafeActionThatIsSuperseded) {
     EXPECT_THAT(siren.reports, testing::UnorderedElementsAre("1 stopped", "2 superseded", "3 done"));
 }
 
+TEST(Gate, ATimedCloseWaitsHoweverAnothersNameIsSpelledButNotBehindASentence) {
+    for (const auto& [first, waits] : {std::pair{"North Gate", true},
+                                       {"Mt. Baldy Gate", true},
+                                       {"km 4.5", true},
+                                       {"now. reopen gate-9", false},
+                                       {"now, then gate-9", false}}) {
+        UnitRig gate;
+        gate.add("close " + std::string{first} + "=20 Ridge 4=30");
+        gate.step();
+        EXPECT_EQ(gate.moves.empty(), waits) << first;
+        gate.status["mesh_time"] = 30;
+        gate.step_at({20});
+        EXPECT_EQ(gate.moves, Words{"close"});
+    }
+}
+
 }  // namespace
 }  // namespace emberline::act

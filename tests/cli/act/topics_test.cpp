@@ -104,5 +104,57 @@ TEST_F(TwoTopics, ACommandToAThirdIsNotUnderstood) {
     EXPECT_EQ(reports, Words{"1 not understood"});
 }
 
+TEST_F(TwoTopics, ARestartDoesNotMakeTheOthersFailureItsOwn) {
+    for (const bool is_early : {true, false}) {
+        status["mesh_time"] = 10;
+        add("open *=25");
+        step();
+        log.back()["reported"] = "failed";
+        if (!is_early) {
+            door.state.outcomes.emplace_back(log.back()["cursor"], false);
+            status["mesh_time"] = 25;
+        }
+        restart();
+        step();
+        status["mesh_time"] = 25;
+        step_at({now_s + 15, now_s + 16});
+    }
+    EXPECT_EQ(moves, Words(2, "open"));
+}
+
+TEST_F(TwoTopics, ASwappedGateTakesItsPositionThoughTheOtherStartsLaterButNotHoursLater) {
+    const std::vector<OtherTopic> both = others;
+    add("open");
+    add("door close");
+    for (const auto& [later_s, wanted] :
+         {std::pair{2, Words{"open"}}, {500, Words{"open"}}, {700, Words{}}}) {
+        others.clear();
+        moves.clear();
+        swap();
+        step_at({now_s, now_s + later_s});
+        EXPECT_EQ(moves, Words{});
+        others = both;
+        step_at({now_s, now_s + 10});
+        EXPECT_EQ(moves, wanted);
+    }
+}
+
+TEST_F(TwoTopics, ACloseDoesNotWaitForThat) {
+    others.clear();
+    add("close");
+    add("door open");
+    swap();
+    step_at({0, 6});
+    EXPECT_EQ(moves, Words{"close"});
+}
+
+TEST_F(TwoTopics, OneThatHasNotRunSinceTheUpgradeHoldsUpDone) {
+    door.state.program.clear();
+    door.is_running = false;
+    add("close");
+    step_at({0, 20});
+    EXPECT_EQ(reports, Words{"1 door is not running"});
+}
+
 }  // namespace
 }  // namespace emberline::act

@@ -33,15 +33,17 @@ public:
     }
 
     void restart() {
-        actuator_.emplace(topic, late_max_s, parse_topic_state(saved).value_or(TopicState{}),
-                          Surroundings{.node = std::bind_front(&UnitRig::call, this),
-                                       .run = std::bind_front(&UnitRig::run, this),
-                                       .save = std::bind_front(&UnitRig::save, this),
-                                       .other_topics = [this] { return others; },
-                                       .now_s = [this] { return now_s; },
-                                       .note = [](const std::string&) {},
-                                       .boot = boot,
-                                       .program = "own"});
+        actuator_.emplace(
+            topic, late_max_s, parse_topic_state(saved).value_or(TopicState{}),
+            Surroundings{.node = std::bind_front(&UnitRig::call, this),
+                         .run = std::bind_front(&UnitRig::run, this),
+                         .save = std::bind_front(&UnitRig::save, this),
+                         .other_topics = [this] { return others; },
+                         .now_s = [this] { return now_s; },
+                         .note = [](const std::string&) {},
+                         .raise_event = [this](const std::string& text) { events.push_back(text); },
+                         .boot = boot,
+                         .program = "own"});
     }
 
     void reboot() {
@@ -54,6 +56,9 @@ public:
         saved.clear();
         for (Json& entry : log) {
             entry.update({{"before_installation", true}, {"catch_up", true}, {"age_max_s", nullptr}});
+            if (entry.value("reported", "") == "failed") {
+                entry["failed_before"] = true;
+            }
             entry.erase("reported");
         }
         restart();
@@ -92,9 +97,10 @@ public:
     std::vector<OtherTopic> others;
     Json status = Json::parse(R"({"node": 4, "name": "Ridge 4", "mesh_time": 10, "stamp_s": 1, "delivered": 0,
         "newest_index": 0, "entries_missing": 0, "caught_up": true, "pause": null, "backlog": 0, "cut_off": false,
-        "first_index": 1, "links": [], "evidence_age_s": 0,
+        "first_index": 1, "installed": null, "links": [], "evidence_age_s": 0,
         "voters": [1, 2, 3], "radio": {"neighbours": 3, "slowdown": 1}})");
     std::vector<Json> log;
+    Json newest_skipped;
     std::string history = "a";
     std::string boot = "first";
     std::string node_run = "first";
@@ -110,6 +116,7 @@ public:
     std::function<bool()> keeps_moving = [] { return false; };
 
     Words moves;
+    Words events;
     std::vector<LogIndex> moved;
     Words reports;  // as "3 done" or "2 superseded"
     std::string state;
@@ -195,6 +202,7 @@ private:
                  {"run", node_run},
                  {"newest_live", nullptr},
                  {"newest_off_roster", nullptr},
+                 {"newest_skipped", newest_skipped},
                  {"newest_unjudged", nullptr}};
         ApiReply reply{.status = 200};
         for (const Json& entry : log) {

@@ -40,7 +40,11 @@ Reading Judge::read(Instant now, LogIndex index, const Interest& interest) const
 
 Freshness Judge::freshness(Instant now, const Entry& entry) const {
     if (entry.index <= from_.config.inheritance.entries) {
-        return without_upper_bound(entry);  // its stamp is in another mesh's time
+        // Its stamp is in another mesh's time, but is older than any folder of this one.
+        const std::chrono::seconds waited{entry.waited_s == waited_unknown ? 0
+                                                                           : std::max(entry.waited_s - 1, 0)};
+        return without_upper_bound(
+            entry, {.age_min = is_running() ? from_.installation.age_min() + waited : Duration{}});
     }
     Freshness freshness = is_running() ? from_.gauge_age(now, entry) : without_upper_bound(entry);
     // An ordinary repair may refill the newest entry at once, and nothing supersedes that one.

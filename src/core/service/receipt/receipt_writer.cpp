@@ -142,7 +142,7 @@ Duration ReceiptWriter::note(const Entry& entry, TargetReceipt::Word word) {
                : Duration{};
 }
 
-void ReceiptWriter::on_log_changed(Instant now) {
+void ReceiptWriter::on_log_changed(Instant now, const std::function<void(const Entry&)>& on_delivered) {
     take_saved_reports(now);
     for (const EntryOutcome& outcome : doubted_.take(host_.log)) {
         report(outcome);
@@ -163,6 +163,9 @@ void ReceiptWriter::on_log_changed(Instant now) {
         if (entry && is_own(*entry)) {
             turn = note(*entry, TargetReceipt::Word::delivered);
             known_.through = entry->index;
+            if (on_delivered) {
+                on_delivered(*entry);
+            }
         } else if (scanned_ + 1 == named) {
             turn = {};  // it is unreadable, or leaves this unit out, which its console knows
             known_.through = named;

@@ -35,7 +35,7 @@ public:
     ReceiptWriter(Host host, const Records& records, Seed seed);
 
     // Looks for newly delivered entries that name this node, and for reports that are now saved.
-    void on_log_changed(Instant now);
+    void on_log_changed(Instant now, const std::function<void(const Entry&)>& on_delivered = {});
     // Gives the outcome that stands: the first one reported.
     Outcome report(const EntryOutcome& outcome);
     [[nodiscard]] std::optional<Outcome> reported(LogIndex index) const;

@@ -7,7 +7,8 @@ namespace emberline {
 Receipts::Receipts(Host host, const Records& records, Seed seed)
     : host_(std::move(host)),
       board_(host_.gossip, [this](const ReceiptSheet& sheet) { return is_of_log(sheet, host_.unit.log); }),
-      writer_(host_.unit, records, seed) {}
+      writer_(host_.unit, records, seed),
+      own_commands_(records, host_.unit.writes, host_.unit.log) {}
 
 void Receipts::start(Instant now, std::optional<ReceiptDesk::Host> desk) {
     if (desk) {
@@ -22,7 +23,12 @@ void Receipts::start(Instant now, std::optional<ReceiptDesk::Host> desk) {
 void Receipts::on_log_changed(Instant now) {
     board_.retire_outdated(host_.unit.log.tip().index);
     pace_.follow_log(now, host_.unit.log.tip().index);
-    writer_.on_log_changed(now);
+    writer_.on_log_changed(now, [&](const Entry& entry) {
+        if (entry.expires_after_s && host_.is_in_time(now, entry)) {
+            own_commands_.note(OwnCommands::Fact::came_in_time, entry.index);
+        }
+    });
+    own_commands_.on_log_changed();
     if (desk_) {
         desk_->on_log_changed();
     }
@@ -35,6 +41,11 @@ void Receipts::hear(Instant now, const Notice& notice) {
     }
     if (notice.key.author == host_.unit.self && board_.is_in_history(notice)) {
         writer_.hear_own(now, {{Topic::receipt, host_.unit.self}, notice.version, notice.body});
+        if (std::optional<ReceiptSheet> sheet = read_receipt_notice(notice)) {
+            std::erase_if(sheet->outcomes,
+                          [&](const EntryOutcome& one) { return writer_.reported(one.index).has_value(); });
+            own_commands_.hear_sheet(std::move(*sheet));
+        }
     }
     offer(now, notice);
 }
@@ -42,6 +53,7 @@ void Receipts::hear(Instant now, const Notice& notice) {
 void Receipts::hear_request(Instant now, const Notice& notice) {
     if (const std::optional<ReceiptRequest> request = board_.offer_request(notice)) {
         pace_.count_flood(now);
+        own_commands_.hear_request(host_.unit.self, *request);
         writer_.hear_request(now, notice.key.author, *request,
                              board_.sheet_of(host_.unit.self).value_or(ReceiptSheet{}));
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/service/receipt/own_commands.h"
 #include "core/service/receipt/receipt_desk.h"
 #include "core/service/receipt/receipt_writer.h"
 
@@ -14,6 +15,7 @@ public:
         GossipStore& gossip;
         std::function<bool(Instant, NodeId console, const TargetReceipt&)> unicast;
         std::function<void(const ReceiptSheet&)> on_sheet_of_own_id;  // it may be a twin's
+        std::function<bool(Instant, const Entry&)> is_in_time;
     };
 
     Receipts(Host host, const Records& records, Seed seed);
@@ -36,6 +38,7 @@ public:
     [[nodiscard]] ReceiptWriter& writer() { return writer_; }
     [[nodiscard]] const ReceiptWriter& writer() const { return writer_; }
     [[nodiscard]] const ReceiptBoard& board() const { return board_; }
+    [[nodiscard]] const OwnCommands& own_commands() const { return own_commands_; }
 
 private:
     void hear_request(Instant now, const Notice& notice);
@@ -45,6 +48,7 @@ private:
     ReceiptBoard board_;
     FloodPace pace_;
     ReceiptWriter writer_;
+    OwnCommands own_commands_;
     std::optional<ReceiptDesk> desk_;
 };
 

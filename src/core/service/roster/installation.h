@@ -23,6 +23,7 @@ public:
         return !age_ || age_->may_follow_submission(entry, pace_);
     }
 
+    [[nodiscard]] Duration age_min() const { return age_ ? pace_.real(age_->age_min()) : Duration{}; }
     // Whether what is at least that old is sure to be from before. Only the boot that began the folder can
     // tell, since no other knows for how long the node was off.
     [[nodiscard]] bool is_surely_younger_than(Instant now, Duration age) const;

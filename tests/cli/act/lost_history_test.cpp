@@ -1,0 +1,102 @@
+// A node may give up, skip or inherit entries that `act` has read.
+#include "cli/act/unit_rig.h"
+
+namespace emberline::act {
+namespace {
+
+TEST(LostHistory, AGivenUpOpenCallsNoTimedCloseOff) {
+    UnitRig gate;
+    gate.add("close *=60");
+    gate.add("open");
+    gate.step();
+    ASSERT_EQ(gate.moves, Words{"open"});
+    gate.log.pop_back();
+    gate.status["mesh_time"] = 70;
+    gate.step_at({60, 70, 100});
+    EXPECT_EQ(gate.moves.back(), "close");
+}
+
+TEST(LostHistory, ButARefusedOneThatTheLogStillHasDoes) {
+    UnitRig gate;
+    gate.add("close");
+    gate.add("open", {{"expiry", "expired"}});
+    gate.step();
+    gate.add("open");
+    gate.step();
+    gate.log.pop_back();
+    gate.step_at({10, 20, 50});
+    EXPECT_EQ(gate.moves, Words{"open"});
+}
+
+TEST(LostHistory, ReplaysNoCloseWhoseOutcomeIsForgotten) {
+    UnitRig gate;
+    for (int count = 0; count < 270; ++count) {
+        gate.add(count == 0 ? "close" : "open");
+        gate.step();
+    }
+    gate.log.resize(200);
+    gate.moves.clear();
+    gate.step_at({10, 20, 50});
+    EXPECT_EQ(gate.moves, Words{});
+}
+
+TEST(LostHistory, ATimedCloseOutlivesWhatItsNodeSkippedUnlessThatHasALaterCommandToItsUnit) {
+    for (const bool is_followed : {true, false}) {
+        UnitRig gate;
+        gate.add("close *=60");
+        gate.step();
+        gate.log.clear();
+        gate.status.update({{"delivered", 2}, {"first_index", 3}});
+        gate.newest_skipped = is_followed ? 2 : 1;
+        gate.step_at({10, 60, 100});
+        EXPECT_EQ(gate.moves, is_followed ? Words{} : Words{"close"});
+        EXPECT_EQ(gate.events, is_followed ? Words{"dropped command 1"} : Words{});
+    }
+}
+
+// Its node takes that cursor, and gives an empty answer for that entry.
+TEST(LostHistory, ActAsksForNoEntryThatItsNodeHasSkipped) {
+    UnitRig gate;
+    gate.add("close *=60");
+    gate.step();
+    gate.status["first_index"] = 2;
+    gate.before = [](const std::string& target) { EXPECT_FALSE(target.ends_with("from=a-1")); };
+    gate.add("open");
+    gate.step();
+    EXPECT_EQ(gate.moves, Words{"open"});
+}
+
+void enter_successor(UnitRig& unit) {
+    unit.history = "b";
+    unit.status["inherited"] = unit.log.size();
+    for (Json& entry : unit.log) {
+        entry.update({{"cursor", "b-" + entry["index"].dump()},
+                      {"verdict", "unproven"},
+                      {"authenticated", false},
+                      {"before_installation", true},
+                      {"catch_up", true},
+                      {"age_s", nullptr},
+                      {"age_max_s", nullptr}});
+        entry.erase("reported");
+    }
+}
+
+TEST(Successor, KeepsATimedCloseAndTheTimeThatItHasWaited) {
+    UnitRig gate;
+    gate.add("open");
+    gate.add("close *=600");
+    gate.step();
+    gate.status["mesh_time"] = 400;
+    gate.step();
+    enter_successor(gate);
+    gate.reboot();
+    gate.step_at({0, 100});
+    gate.reboot();
+    gate.step_at({100, 199});
+    EXPECT_EQ(gate.moves, Words{"open"});
+    gate.step_at({200});
+    EXPECT_EQ(gate.reports, (Words{"1 done", "2 done"}));
+}
+
+}  // namespace
+}  // namespace emberline::act

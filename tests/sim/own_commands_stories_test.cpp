@@ -1,0 +1,101 @@
+// What a gate's node keeps for an application that was not there to see it.
+#include "core/service/receipt/own_commands.h"
+#include "sim/simulated_register.h"
+#include "sim/stories.h"
+
+namespace emberline {
+namespace {
+
+using enum OwnCommands::Fact;
+
+class OwnCommandsStory : public testing::Test {
+protected:
+    static constexpr NodeId gate = node(4);
+
+    void SetUp() override { warm_up(mesh); }
+
+    LogIndex send(Submission submission) {
+        submission.payload = {++sent};
+        const Mesh::Submitted& command = mesh.submitted().at(mesh.submit(node(1), std::move(submission)));
+        EXPECT_TRUE(mesh.run_until([&] { return command.progress.index.has_value(); }, 1min));
+        mesh.run_for(5s);
+        return command.progress.index.value();
+    }
+
+    LogIndex tell_gate(Duration expiry = 1h) {
+        return send({.expiry = expiry, .targets = {gate}, .expiry_travels = true});
+    }
+
+    void restart(NodeId unit) {
+        mesh.crash(unit);
+        mesh.boot(unit);
+        mesh.run_for(30s);
+    }
+
+    bool knows(OwnCommands::Fact fact, LogIndex index) {
+        bool is_known = false;
+        mesh.call(gate, [&](Node& unit, Instant) { is_known = unit.own_commands().knows(fact, index); });
+        return is_known;
+    }
+
+    LogIndex fail_at_gate() {
+        const LogIndex index = tell_gate();
+        mesh.call(gate, [&](Node& unit, Instant now) {
+            unit.report_outcome(now, index, Outcome::failed, "too old");
+        });
+        mesh.run_for(10s);
+        return index;
+    }
+
+    // As long as `emberline act` waits before it restores a position.
+    void swap() {
+        mesh.crash(gate);
+        office.install_new_unit(gate);
+        mesh.boot(gate);
+        ASSERT_TRUE(mesh.run_until([&] { return mesh.status(gate).caught_up; }, 2min));
+        mesh.run_for(5s);
+    }
+
+    const Scenario scenario = field(yard_of(9), 2);
+    Mesh mesh{scenario};
+    SimulatedRegister office{scenario, mesh};
+    std::uint8_t sent = 0;
+};
+
+TEST_F(OwnCommandsStory, ANodeRemembersWhatCameBeforeItsExpiry) {
+    const LogIndex timely = tell_gate(8s);
+    mesh.cut(FaultKind::partition, {gate});
+    mesh.run_for(30s);
+    const LogIndex late = tell_gate(8s);
+    mesh.run_for(30s);
+    mesh.heal();
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(gate).delivered >= late; }, 2min));
+    restart(gate);
+    EXPECT_TRUE(knows(came_in_time, timely));
+    EXPECT_FALSE(knows(came_in_time, late));
+}
+
+TEST_F(OwnCommandsStory, ASwappedUnitLearnsWhatFailedAtTheOldOne) {
+    const LogIndex unanswered = tell_gate();
+    const LogIndex failed = fail_at_gate();
+    swap();
+    EXPECT_TRUE(knows(failed_before, failed));
+    fail_at_gate();  // its notice replaces the old unit's
+    restart(gate);
+    EXPECT_TRUE(knows(failed_before, failed));
+    EXPECT_FALSE(knows(failed_before, unanswered));
+}
+
+TEST_F(OwnCommandsStory, OneThatStartsAtThePresentLearnsThatItSkippedACommand) {
+    mesh.crash(gate);
+    mesh.act(ActionKind::wipe_disk, gate);
+    const LogIndex skipped = tell_gate();
+    send({});
+    mesh.boot(gate);
+    mesh.call(gate, [](Node& unit, Instant now) { std::ignore = unit.start_at_present(now); });
+    mesh.run_for(1min);
+    mesh.call(gate, [&](Node& unit, Instant) { EXPECT_EQ(unit.own_commands().newest_skipped(), skipped); });
+}
+
+}  // namespace
+}  // namespace emberline
