@@ -2,7 +2,7 @@
 
 from collections import Counter
 from dataclasses import asdict, dataclass
-from typing import Callable
+from typing import Callable, TypeVar
 
 from . import authority_promises as authority
 from . import command_promises as commands
@@ -15,6 +15,7 @@ from . import unit_promises as units
 from .figures import Figure
 from .history import History, by_time
 
+Record = TypeVar("Record")
 EXAMPLES = 3
 DISK_FAULTS = ("wipe", "rollback", "copy")  # Counted only if the disk did change.
 
@@ -94,9 +95,13 @@ class Verdict:
 
 
 def judge(history: History) -> list[Verdict]:
+    return verdicts_on(history, PROMISES)
+
+
+def verdicts_on(record: Record, promises: list[Callable[[Record], logs.Findings]]) -> list[Verdict]:
     verdicts = []
-    for promise in PROMISES:
-        findings = list(promise(history))
+    for promise in promises:
+        findings = list(promise(record))
         verdicts.append(Verdict(promise.__name__.replace("_", " "), len(findings), list(filter(None, findings))))
     return verdicts
 

@@ -175,6 +175,10 @@ def write_scenario(settings: Settings, folder: Path) -> list[Fault]:
     goals = {console: chance.choice(cells) for console in consoles}
     rows = [f"{1 + math.dist(places[node], (x, y)) / DRIVE_M_S:.0f},{node},{x},{y}\n" for node, (x, y) in goals.items()]
     (folder / "moves.csv").write_text("t_s,id,x_m,y_m\n" + "".join(rows))
+    return write_radio(settings, places, folder, 'moves = "moves.csv"\n')
+
+
+def write_radio(settings: Settings, places: dict[int, tuple[int, int]], folder: Path, moves: str = "") -> list[Fault]:
     faults = list(radio_faults(settings, places))
     tables = [
         f'[[fault]]\nat_s = {fault.at_s:.1f}\nfor_s = {fault.for_s:.1f}\nkind = "{fault.kind}"\nnodes = {fault.nodes}\n'
@@ -182,7 +186,7 @@ def write_scenario(settings: Settings, folder: Path) -> list[Fault]:
     ]
     (folder / "scenario.toml").write_text(
         f"seed = {settings.seed}\nwarmup_s = 0\nduration_s = 1000000\n[radio]\nloss = 0.3\n"
-        '[field]\nnodes = "nodes.csv"\nmoves = "moves.csv"\n' + "".join(tables)
+        '[field]\nnodes = "nodes.csv"\n' + moves + "".join(tables)
     )
     return faults
 

@@ -1,0 +1,190 @@
+"""What gates and sirens must do, judged from the drill's record alone."""
+
+from collections import Counter, defaultdict
+from itertools import pairwise
+from typing import Callable
+
+from ..log_promises import Findings
+from ..record import Event
+from .crew import ACTIONS
+
+
+class Past:
+    def __init__(self, events: list[Event]) -> None:
+        self.all: dict[str, list[Event]] = defaultdict(list)
+        for event in events:
+            self.all[event["kind"]].append(event)
+            event["scene"] = len(self.all["scene"])
+        self.commands = {event["command"]: event for event in self.all["command"]}
+        self.log: list[Event] = self.all["log"][-1]["entries"] if self.all["log"] else []
+        self.places = {entry["command"]: entry["index"] for entry in reversed(self.log) if entry["verdict"] != "repeat"}
+        self.end = self.all["log"][-1]["t"] if self.log else 0
+        self.queued = {one["command"]: one["t"] for one in reversed(self.all["answer"]) if "ticket" in one["body"]}
+
+    def moves(self, node: int, before: float) -> list[Event]:
+        return [move for move in self.all["move"] if move["node"] == node and move["t"] < before]
+
+    def answers(self, command: str) -> list[Event]:
+        return [answer for answer in self.all["answer"] if answer["command"] == command]
+
+    def meanings(self, command: Event) -> list[list[Event]]:
+        """The rows that it names, in each roster from its scene's start until it was accepted."""
+        accepted = [answer["t"] for answer in self.answers(command["command"]) if is_accepted(answer)]
+        return [
+            [row for row in roster["rows"] if row["node"] in command["units"] or row["zone"] in command["zones"]]
+            for roster in self.all["roster"]
+            if roster["scene"] == command["scene"] and all(roster["t"] < t for t in accepted)
+        ]
+
+
+def is_accepted(answer: Event) -> bool:
+    return bool(answer["body"].get("state") == "accepted")
+
+
+def action_of(event: Event) -> str:
+    return str(event["command"].split()[0])
+
+
+def last_position(entries: list[Event]) -> Event | None:
+    return next((entry for entry in reversed(entries) if action_of(entry) in ACTIONS["gate"]), None)
+
+
+def fault_at_rest(past: Past, rest: Event) -> str | None:
+    """Only an "open" may be refused, and its sender is then told. New hardware must itself carry a "close" out."""
+    if rest["topic"] != "gate" or not (last := last_position(rest["entries"])):
+        return None
+    moves = past.moves(rest["node"], rest["t"])
+    is_there = bool(moves) and moves[-1]["command"] == last["command"]
+    if action_of(last) == "close":
+        is_right = is_there and moves[-1]["hardware"] == rest["hardware"]
+    else:
+        is_right = is_there or any(
+            (receipt["target"], receipt["state"]) == (rest["node"], "failed")
+            for answer in past.answers(last["command"]) for receipt in answer["body"].get("receipts", [])
+        )
+    return None if is_right else f"gate {rest['node']} has not ended with {last['command']}, its last command"
+
+
+def a_gate_ends_where_it_was_told(past: Past) -> Findings:
+    yield from (fault_at_rest(past, rest) for rest in past.all["rest"] if rest["topic"] == "gate" and rest["entries"])
+
+
+def a_command_reaches_whom_it_names(past: Past) -> Findings:
+    """An urgent command of its scene may have taken a target away, unless that was given after its acceptance."""
+    for rest in past.all["rest"]:
+        node, named = rest["node"], {entry["command"] for entry in rest["entries"]}
+        meant = {name: [any(row["node"] == node for row in rows) for rows in past.meanings(command)]
+                 for name, command in past.commands.items() if command["scene"] == rest["scene"]}
+        urgent = [past.commands[name] for name in meant if past.commands[name]["urgent"] and any(meant[name])]
+        for entry in past.log:
+            if (name := entry["command"]) not in meant or entry["verdict"] not in ("applies", "unproven"):
+                continue
+            accepted = [answer["t"] for answer in past.answers(name) if is_accepted(answer)]
+            may_yield = any(one["command"] != name and all(one["t"] < t for t in accepted) for one in urgent)
+            is_right = any(meant[name]) if name in named else may_yield or not all(meant[name])
+            yield None if is_right else f"{name} {'reached' if name in named else 'missed'} unit {node}"
+
+
+def a_move_has_its_command(past: Past) -> Findings:
+    for move in past.all["move"]:
+        name = move["command"]
+        rows = [row for rows in past.meanings(past.commands[name]) for row in rows] if name in past.places else []
+        is_right = move["action"] == action_of(move) and any(row["node"] == move["node"] for row in rows)
+        yield None if is_right else f"unit {move['node']} did '{move['action']}' for {name}"
+
+
+def moves_follow_the_log(past: Past) -> Findings:
+    """New hardware may take up an older "close" while it cannot check the command after that."""
+    for node in {move["node"] for move in past.all["move"]}:
+        for first, second in pairwise(move for move in past.all["move"] if move["node"] == node):
+            is_right = past.places.get(first["command"], 0) <= past.places.get(second["command"], 0) or (
+                first["hardware"] != second["hardware"] and second["action"] == "close"
+            )
+            yield None if is_right else f"unit {node} did {second['command']} after the later {first['command']}"
+
+
+def a_siren_sounds_once(past: Past) -> Findings:
+    sounds = Counter((move["node"], move["command"]) for move in past.all["move"] if move["action"] == "sound")
+    yield from (None if count == 1 else f"siren {node} did {name} twice" for (node, name), count in sounds.items())
+
+
+def confirmed_means_moved(past: Past) -> Findings:
+    for answer in past.all["answer"]:
+        body, command = answer["body"], past.commands[answer["command"]]
+        units = {receipt["target"] for receipt in body.get("receipts", []) if receipt["state"] == "done"}
+        if body.get("confirmed"):
+            units |= set.intersection(*(
+                {row["node"] for row in rows if action_of(command) in ACTIONS.get(row["kind"], ())}
+                for rows in past.meanings(command)
+            ))
+        for unit in units:
+            has_moved = any(move["command"] == answer["command"] for move in past.moves(unit, answer["t"]))
+            yield None if has_moved else f"{answer['command']} was called done before unit {unit} had begun it"
+
+
+def a_command_counts_once(past: Past) -> Findings:
+    counts = Counter(entry["command"] for entry in past.log if entry["verdict"] != "repeat")
+    yield from (None if count == 1 else f"{name} counts {count} times" for name, count in counts.items())
+
+
+def accepted_keeps_its_index(past: Past) -> Findings:
+    for answer in past.all["answer"]:
+        if is_accepted(answer) and answer["t"] < past.end and answer["body"]["repeat"] is not None:
+            told, place = answer["body"]["index"], past.places.get(answer["command"])
+            if place is None and answer["body"]["verdict"] == "overridden":  # A try of a cancelled command.
+                place = next((entry["index"] for entry in past.log
+                              if (entry["index"], entry["command"]) == (told, answer["command"])), None)
+            yield None if told == place else f"{answer['command']} was accepted at {told}, and is at {place}"
+
+
+def given_up_is_never_sent(past: Past) -> Findings:
+    for name, command in past.commands.items():
+        states = {answer["body"].get("state") for answer in past.answers(name)}
+        if states & {"expired", "cancelled"} and not command["roams"]:
+            yield f"{name} was given up, and is at {past.places[name]}" if name in past.places else None
+
+
+def an_urgent_close_yields_only_to_a_newer_command(past: Past) -> Findings:
+    """One with an expiry is not sent after a restart."""
+    urgent = {name: {row["node"] for rows in past.meanings(one) for row in rows}
+              for name, one in past.commands.items() if one["urgent"]}
+    for name, targets in urgent.items():
+        close = past.commands[name]
+        if action_of(close) == "close" and not close["expiry_s"] and past.queued.get(name, past.end) < past.end:
+            has_newer = any(other != name and targets & theirs and past.queued.get(other, past.end) > close["t"]
+                            and past.commands[other]["scene"] == close["scene"] for other, theirs in urgent.items())
+            yield None if name in past.places or has_newer else f"the log lacks the urgent {name}"
+
+
+def no_older_command_follows_an_urgent_one(past: Past) -> Findings:
+    for rest in past.all["rest"]:
+        here = [past.commands[entry["command"]] for entry in rest["entries"]]
+        here = [one for one in here if one["scene"] == rest["scene"] and action_of(one) in ACTIONS[rest["topic"]]]
+        for place, urgent in enumerate(here):
+            if urgent["urgent"]:
+                older = [one["command"] for one in here[place + 1:] if one["console"] == urgent["console"]
+                         and not one["roams"] and past.queued.get(one["command"], urgent["t"]) < urgent["t"]]
+                yield f"{older[0]} follows {urgent['command']} at unit {rest['node']}" if older else None
+
+
+def nothing_dies_or_sticks(past: Past) -> Findings:
+    yield from (f"{event['process']} ended: {event['last_words']}" for event in past.all["died"])
+    yield from (f"the drill is stuck in {event['stage']}" for event in past.all["stuck"])
+    for run in past.all["tool"]:
+        yield run["words"] if run["tool"] != "sign-off" and run["code"] in (1, 2, 5) else None
+
+
+PROMISES: list[Callable[[Past], Findings]] = [
+    a_gate_ends_where_it_was_told,
+    a_command_reaches_whom_it_names,
+    a_move_has_its_command,
+    moves_follow_the_log,
+    a_siren_sounds_once,
+    confirmed_means_moved,
+    a_command_counts_once,
+    accepted_keeps_its_index,
+    given_up_is_never_sent,
+    an_urgent_close_yields_only_to_a_newer_command,
+    no_older_command_follows_an_urgent_one,
+    nothing_dies_or_sticks,
+]
