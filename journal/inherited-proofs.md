@@ -12,4 +12,6 @@ A gate that missed the old mesh's last "close" stayed open in the successor, whe
 
 The bundles named that node, and listed the runs of entries in which it had found no proof to hold. A MAC counted only if that node was its one target, so most long commands stayed `unproven`.
 
-We guessed that this was safe if `act` made only the safe move. It [was not](bugs/successor-replays-old-commands.md): a unit saw a part of its commands, without their reports or ages. That is worse than a "close" that the manual says to send again. Another try must carry over every command's proof and its report.
+We guessed that this was safe if `act` made only the safe move. It [was not](bugs/successor-replays-old-commands.md): a unit saw a part of its commands, without their reports or ages. That is worse than a "close" that the manual says to send again.
+
+**What stands.** No inherited entry is authentic, so no reader sees a part of them. The bundles already list the forged ones, so any other signature was sound. `act` reads all of a topic's inherited commands, and obeys only the last, if that is a signed safe position with no expiry. That needs no report and no age: a gate that had done it only does it again.

@@ -4,4 +4,6 @@
 
 **Cause.** A successor has none of the old keys, so it called every inherited entry `unproven`.
 
-**Open.** [A fix](../inherited-proofs.md) was undone, since it [replayed old commands](successor-replays-old-commands.md). `test_a_successor_offers_the_close_that_its_gate_had_yet_to_carry_out` is expected to fail.
+**Fix.** It stays `unproven`, and out of the inbox. `act` [takes up](../inherited-proofs.md) a signed safe position that has no expiry, and that nothing of its topic follows. One with only a MAC, of over about 150 bytes, must still be sent again.
+
+**Test.** `Successor.TakesUpOnly…` and `test_inherited_close.py`.

@@ -48,8 +48,7 @@ protected:
     }
 
     // As long as `emberline act` waits before it restores a position.
-    void swap() {
-        mesh.crash(gate);
+    void install_new_gate() {
         office.install_new_unit(gate);
         mesh.boot(gate);
         ASSERT_TRUE(mesh.run_until([&] { return mesh.status(gate).caught_up; }, 2min));
@@ -78,12 +77,23 @@ TEST_F(OwnCommandsStory, ANodeRemembersWhatCameBeforeItsExpiry) {
 TEST_F(OwnCommandsStory, ASwappedUnitLearnsWhatFailedAtTheOldOne) {
     const LogIndex unanswered = tell_gate();
     const LogIndex failed = fail_at_gate();
-    swap();
+    mesh.crash(gate);
+    install_new_gate();
     EXPECT_TRUE(knows(failed_before, failed));
     fail_at_gate();  // its notice replaces the old unit's
     restart(gate);
     EXPECT_TRUE(knows(failed_before, failed));
     EXPECT_FALSE(knows(failed_before, unanswered));
+}
+
+TEST_F(OwnCommandsStory, AlsoIfAPowerCutHasMadeTheMeshForgetThat) {
+    const LogIndex failed = fail_at_gate();
+    std::vector<NodeId> units = mesh.nodes();
+    std::ranges::for_each(units, [&](NodeId unit) { mesh.crash(unit); });
+    std::erase(units, gate);
+    std::ranges::for_each(units, [&](NodeId unit) { mesh.boot(unit); });
+    install_new_gate();
+    EXPECT_TRUE(knows(failed_before, failed));
 }
 
 TEST_F(OwnCommandsStory, OneThatStartsAtThePresentLearnsThatItSkippedACommand) {

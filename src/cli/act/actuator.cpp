@@ -50,6 +50,18 @@ const Pending* inherited_copy(const Pending& command, const NodeView& view, std:
                : nullptr;
 }
 
+// Of what a successor inherits, nothing has an age or a report, and a long command has no proof. So only a
+// safe position that nothing follows is taken up, which is right whatever the unit has done before.
+void trust_last_inherited(std::span<Pending> news, const Topic& topic) {
+    const auto last = std::find_if(news.rbegin(), news.rend(), [](const Pending& command) {
+        return command.seen.is_inherited && command.request.fault.empty();
+    });
+    if (last != news.rend() && !topic.once && !topic.safe.empty() && last->request.action == topic.safe &&
+        last->seen.was_signed && last->seen.expiry == Expiry::live) {
+        last->seen.is_proven = last->seen.applies = true;
+    }
+}
+
 }  // namespace
 
 Actuator::Actuator(Topic topic, std::optional<double> late_max_s, TopicState saved, Surroundings surroundings)
@@ -150,6 +162,10 @@ void Actuator::look() {
         const double began_s = around_.now_s();
         const NodeView view = view_node(node_);
         serve(view.id);
+        if (view.delivered < view.inherited) {
+            throw CommandFailure(ExitCode::undecided,
+                                 "the node has yet to get the log that its mesh inherits");
+        }
         gather_evidence(view);
         Inbox inbox{node_, view, state_.topic};
         // What seems a former name may be a topic that has yet to start.
@@ -164,6 +180,7 @@ void Actuator::look() {
         node_clock_s_ = reading.clock_s;
         read_again(inbox, reading);
         drop_known(reading.commands);
+        trust_last_inherited(reading.commands, state_.topic);
         look_back(inbox, reading.commands);
         note_situation(view, reading, began_s);
         if (std::exchange(cursor_, reading.end) != reading.end &&

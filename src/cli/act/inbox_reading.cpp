@@ -52,11 +52,15 @@ double since_stamp_min_of(const Json& entry) {
 
 Sighting sighting_of(const Json& entry, const NodeView& view) {
     const Stamp stamp = entry.at("stamp");
+    const bool is_inherited = entry.at("index") <= view.inherited;
     // One that only waited at its console meanwhile has reached no earlier unit.
-    const bool is_later = view.installed && stamp > *view.installed && entry.at("index") > view.inherited;
+    const bool is_later = view.installed && stamp > *view.installed && !is_inherited;
     Sighting seen{
         .is_proven = entry.at("authenticated"),
         .awaits_proof = entry.value("awaits_proof", false),
+        .is_inherited = is_inherited,
+        .was_signed = is_inherited && entry.at("verdict") == "unproven" &&
+                      (entry.at("proof") == "signature" || entry.at("proof") == "in_pack"),
         .applies = entry.at("verdict") == "applies" && entry.at("authenticated") == true,
         .expiry =
             from_name<Expiry>(entry.at("expiry").get<std::string>(), expiry_names).value_or(Expiry::unknown),

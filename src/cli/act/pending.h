@@ -11,7 +11,9 @@ namespace emberline::act {
 struct Sighting {
     bool is_proven = true;
     bool awaits_proof = false;
-    bool applies = true;  // false if the node cannot tell
+    bool is_inherited = false;
+    bool was_signed = false;  // and the mesh that it is inherited from found that sound
+    bool applies = true;      // false if the node cannot tell
     Expiry expiry = Expiry::unknown;
     double age_min_s = 0;
     std::optional<double> age_max_s;

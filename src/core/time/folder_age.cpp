@@ -99,8 +99,8 @@ Stamp FolderAge::age_at(Stamp stamp, Stamp lead) const {
 }
 
 bool FolderAge::may_follow_submission(const Entry& entry, Pace pace) const {
-    if (entry.waited_s == waited_unknown && !entry.long_wait_s && entry.targets.empty() && !entry.zone) {
-        return true;  // a broadcast does not say how long such a wait was
+    if (entry.waited_s == waited_unknown && !entry.long_wait_s) {
+        return true;  // nobody knows how long it has waited
     }
     const auto ticks = [&](std::uint32_t wait_s) {
         return pace.on_clock(std::chrono::seconds{wait_s}) / stamp_tick;

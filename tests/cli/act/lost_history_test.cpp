@@ -81,6 +81,27 @@ void enter_successor(UnitRig& unit) {
     }
 }
 
+TEST(Successor, TakesUpOnlyASignedCloseThatNothingFollowsAndThatCannotHaveExpired) {
+    const auto moves_for = [](const Topic& topic, const std::vector<std::pair<std::string, Json>>& commands) {
+        UnitRig unit{topic};
+        for (const auto& [text, fields] : commands) {
+            unit.add(text, fields);
+        }
+        enter_successor(unit);
+        unit.reboot();
+        unit.step_at({0, 10, 30});
+        return unit.moves;
+    };
+    const Json with_signature{{"proof", "signature"}};
+    const Json with_macs{{"proof", "macs"}};
+    EXPECT_EQ(moves_for(gate_topic(), {{"open", with_signature}, {"close", with_signature}}), Words{"close"});
+    EXPECT_EQ(moves_for(gate_topic(), {{"close", with_signature}, {"open", with_macs}}), Words{});
+    EXPECT_EQ(moves_for(gate_topic(), {{"close", with_signature}, {"open", with_signature}}), Words{});
+    EXPECT_EQ(moves_for(gate_topic(), {{"close", with_macs}}), Words{});
+    EXPECT_EQ(moves_for(gate_topic(), {{"close", {{"proof", "signature"}, {"expiry", "unknown"}}}}), Words{});
+    EXPECT_EQ(moves_for(siren_topic(), {{"stop", with_signature}}), Words{});
+}
+
 TEST(Successor, KeepsATimedCloseAndTheTimeThatItHasWaited) {
     UnitRig gate;
     gate.add("open");

@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "support/open_bug.h"
-
 namespace emberline {
 namespace {
 
@@ -70,9 +68,9 @@ TEST(FolderAge, ABroadcastOfUnknownWaitMayBeOlderThanAnyFolder) {
         after_a_restart().may_follow_submission({.stamp = time_at(200s), .waited_s = waited_unknown}, {}));
 }
 
-TEST(FolderAge, OpenBugSoMayACommandToUnitsWhoseSenderCouldNotDateIt) {
+TEST(FolderAge, SoMayACommandToUnitsWhoseSenderCouldNotDateIt) {
     const Entry entry{.stamp = time_at(200s), .targets = {NodeId{7}}, .waited_s = waited_unknown};
-    expect_open_bug([&] { EXPECT_TRUE(after_a_restart().may_follow_submission(entry, {})); });
+    EXPECT_TRUE(after_a_restart().may_follow_submission(entry, {}));
 }
 
 TEST(FolderAge, TheTimeThatItRanWithoutAnOrderCountsAndIsSeldomSaved) {

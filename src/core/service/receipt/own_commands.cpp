@@ -64,7 +64,7 @@ void OwnCommands::hear_sheet(ReceiptSheet of_own_id) {
 void OwnCommands::hear_request(NodeId self, const ReceiptRequest& request) {
     for (const OpenReceipt& open : request) {
         if (open.target == self) {
-            asked_.insert(open.index);
+            asked_[open.index] |= open.failed;
         }
         if (asked_.size() > kept_max) {
             asked_.erase(asked_.begin());
@@ -83,9 +83,15 @@ void OwnCommands::on_log_changed() {
         }
         heard_.reset();
     }
-    for (; !asked_.empty() && *asked_.begin() < log_.first_index(); asked_.erase(asked_.begin())) {
-        note(Fact::skipped, *asked_.begin());
-    }
+    std::erase_if(asked_, [this](const auto& asked) {
+        const auto [index, has_failed] = asked;
+        const bool is_skipped = index < log_.first_index();
+        if (has_failed ? !is_skipped && index <= log_.delivered() : is_skipped) {
+            note(has_failed ? Fact::failed_before : Fact::skipped, index);
+            return true;
+        }
+        return false;
+    });
     if (!std::exchange(is_saved_, true)) {
         save();
     }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "core/service/command/judged_log.h"
 #include "core/service/receipt/receipt_board.h"
@@ -39,7 +39,7 @@ private:
     Log& log_;
     std::map<Fact, std::map<LogIndex, LogMark>> facts_;  // in another history an index means another command
     std::optional<ReceiptSheet> heard_;
-    std::set<LogIndex> asked_;
+    std::map<LogIndex, bool> asked_;  // and whether it has failed
     bool is_saved_ = true;
 };
 

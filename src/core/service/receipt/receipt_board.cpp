@@ -13,7 +13,9 @@ NoticeKey request_key_of(NodeId console) {
 }
 
 constexpr unsigned age_order = 8;
-constexpr unsigned skipped_flags_bits = request_receipts_max;  // they end a request, if any is set
+// A field for each ends a request, as far as any is set.
+constexpr std::array request_flags{&OpenReceipt::skipped, &OpenReceipt::failed};
+constexpr unsigned flags_bits = request_receipts_max;
 
 std::optional<ReceiptRequest> read_request(const Notice& notice) {
     const LogIndex ceiling = notice.version / receipt_versions_per_index;
@@ -23,10 +25,10 @@ std::optional<ReceiptRequest> read_request(const Notice& notice) {
         open = {static_cast<NodeId>(in.bits(node_bits)), ceiling - in.number_up_to(ceiling, age_order),
                 in.flag()};
     }
-    if (in.bits_left() >= skipped_flags_bits) {
-        const std::bitset<request_receipts_max> skipped{in.bits(skipped_flags_bits)};
+    for (const auto flag : request_flags) {
+        const std::bitset<flags_bits> flags{in.bits_left() >= flags_bits ? in.bits(flags_bits) : 0};
         for (std::size_t place = 0; place < request.size(); ++place) {
-            request[place].skipped = skipped[place];
+            request[place].*flag = flags[place];
         }
     }
     if (!in.ok() || !in.rest().empty() || ceiling > log_index_max ||
@@ -116,15 +118,23 @@ void ReceiptBoard::post_request(NodeId console, const ReceiptRequest& request) {
         out.number(notice.version / receipt_versions_per_index - open.index, age_order);
         out.flag(open.delivered);
     }
-    std::bitset<request_receipts_max> skipped;
-    for (std::size_t place = 0; place < request.size(); ++place) {
-        skipped[place] = request[place].skipped;
-    }
-    if (skipped.any()) {
-        out.bits(skipped.to_ullong(), skipped_flags_bits);
+    for (std::span left{request_flags.begin(), request_flags.end()};
+         std::ranges::any_of(left, [&](auto flag) { return std::ranges::any_of(request, flag); });
+         left = left.subspan(1)) {
+        std::bitset<flags_bits> flags;
+        for (std::size_t place = 0; place < request.size(); ++place) {
+            flags[place] = request[place].*left.front();
+        }
+        out.bits(flags.to_ullong(), flags_bits);
     }
     notice.body = std::move(out).take();
     keep(notice);
+}
+
+ReceiptRequest ReceiptBoard::request_of(NodeId console) const {
+    const auto notice = gossip_store_.notices().find(request_key_of(console));
+    return notice == gossip_store_.notices().end() ? ReceiptRequest{}
+                                                   : read_request(notice->second).value_or(ReceiptRequest{});
 }
 
 bool ReceiptBoard::keep(const Notice& notice) {

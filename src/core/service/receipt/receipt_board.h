@@ -24,6 +24,7 @@ struct OpenReceipt {
     bool delivered = false;  // only the outcome is lacking
     Duration spread{};       // how long its target may hold it back. Not on the air
     bool skipped = false;    // its console started at the present, and knows few hashes from there on
+    bool failed = false;     // it is not asked for: the console only reminds the mesh of it
     bool operator==(const OpenReceipt&) const = default;
 };
 using ReceiptRequest = std::vector<OpenReceipt>;
@@ -57,6 +58,7 @@ public:
     // Likewise for a console's request.
     std::optional<ReceiptRequest> offer_request(const Notice& notice);
     void post_request(NodeId console, const ReceiptRequest& request);
+    [[nodiscard]] ReceiptRequest request_of(NodeId console) const;
     // A new notice below this version would be retired as soon as it is posted.
     [[nodiscard]] std::uint64_t version_min() const;
     void retire_outdated(LogIndex tip);

@@ -12,6 +12,7 @@ Receipts::Receipts(Host host, const Records& records, Seed seed)
 
 void Receipts::start(Instant now, std::optional<ReceiptDesk::Host> desk) {
     if (desk) {
+        reminder_.emplace(host_.unit.self, desk->book, board_);
         desk_.emplace(std::move(*desk));
     }
     if (const std::optional<Notice>& notice = writer_.last_notice()) {
@@ -51,9 +52,12 @@ void Receipts::hear(Instant now, const Notice& notice) {
 }
 
 void Receipts::hear_request(Instant now, const Notice& notice) {
-    if (const std::optional<ReceiptRequest> request = board_.offer_request(notice)) {
+    if (std::optional<ReceiptRequest> request = board_.offer_request(notice)) {
         pace_.count_flood(now);
+        std::erase_if(*request,
+                      [&](const OpenReceipt& one) { return one.failed && writer_.reported(one.index); });
         own_commands_.hear_request(host_.unit.self, *request);
+        std::erase_if(*request, [](const OpenReceipt& one) { return one.failed; });
         writer_.hear_request(now, notice.key.author, *request,
                              board_.sheet_of(host_.unit.self).value_or(ReceiptSheet{}));
     }
@@ -92,7 +96,7 @@ void Receipts::on_timer(Instant now) {
     }
     if (const ReceiptRequest overdue = desk_ ? desk_->take_request(now, pace_.excess(now)) : ReceiptRequest{};
         !overdue.empty()) {
-        board_.post_request(host_.unit.self, overdue);
+        reminder_->post(overdue);
         writer_.hear_request(now, host_.unit.self, overdue, {});  // it may be its own target
     }
 }
@@ -110,6 +114,7 @@ void Receipts::watch(Instant now) {
 void Receipts::follow_disputes(Stamp since) {
     if (desk_) {
         desk_->follow_disputes(since);
+        reminder_->look();
     }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "core/service/receipt/failure_reminder.h"
 #include "core/service/receipt/own_commands.h"
 #include "core/service/receipt/receipt_desk.h"
 #include "core/service/receipt/receipt_writer.h"
@@ -50,6 +51,7 @@ private:
     ReceiptWriter writer_;
     OwnCommands own_commands_;
     std::optional<ReceiptDesk> desk_;
+    std::optional<FailureReminder> reminder_;  // with the desk
 };
 
 }  // namespace emberline
