@@ -18,6 +18,7 @@ LOAD_S, RUN_S = 115, 222
 FAULTS = {"kill": 5, "stop": 1, "pause": 4, "wipe": 2, "restore": 2, "full": 1.5, "blackout": 1.2, "medium": 0.7,
           "dark": 0.5, "shift": 1, "staggered": 0.8}
 MODEM_FAULTS = {"medium": 0, "dark": 0, "partition": 3, "jam": 1, "mute": 1, "unplug": 1.5}
+ORDER_MARK = b"\xff\x00order\xe7"
 FLAVOURS = ["plain", "idle", "wide", "peak", "cards"]
 AIR = ["partition", "partition", "jam", "mute", "slow_disk"]
 
@@ -29,7 +30,10 @@ def digest(payload):
 def slim(document):
     """Keeps a digest in place of a payload's two forms."""
     if "payload_base64" in document:
-        document["digest"] = digest(base64.b64decode(document.pop("payload_base64")))
+        payload = base64.b64decode(document.pop("payload_base64"))
+        document["digest"] = digest(payload)
+        if payload.startswith(ORDER_MARK):
+            document["order_head"] = int.from_bytes(payload.removeprefix(ORDER_MARK)[:2], "little")
         text = document["text"]
         document["text"] = text[:14] + "".join(c for c in text[14:] if ord(c) < 32 or 127 <= ord(c) < 160)
     for key in "proof_base64", "orders", "message", "not_on_roster":

@@ -320,10 +320,10 @@ void Actuator::look_back(const Inbox& inbox, std::vector<Pending>& news) {
     std::vector<Pending> passed = inbox.read_after("").value_or(InboxReading{}).commands;
     const LogIndex end = news.empty() ? inbox.view.delivered + 1 : news.front().index;
     std::erase_if(passed, [&](const Pending& command) {
-        return command.index >= end || !command.request.fault.empty() ||
+        return command.index >= end ||
                std::ranges::count(state_.commands, command.cursor, &Pending::cursor) > 0;
     });
-    for (Pending& command : last_safe_ones(std::move(passed))) {
+    for (Pending& command : to_judge_again(std::move(passed))) {
         if (state_.was_done(command.cursor) == true) {
             command.seen.reported = Outcome::done;
         }
@@ -333,24 +333,32 @@ void Actuator::look_back(const Inbox& inbox, std::vector<Pending>& news) {
     }
 }
 
-std::vector<Pending> Actuator::last_safe_ones(std::vector<Pending> passed) const {
+std::vector<Pending> Actuator::to_judge_again(std::vector<Pending> passed) const {
     std::vector<Pending> found;
-    bool may_revive = state_.has_gone_back;  // nothing that the log still has can have overtaken it
-    for (; !passed.empty() && (found.empty() || found.back().until_start_s() > 0); passed.pop_back()) {
-        const Pending& command = passed.back();
-        const bool was_overtaken = may_revive && std::ranges::count(state_.overtaken, command.cursor) > 0;
+    std::size_t through_safe = 0;
+    for (; !passed.empty(); passed.pop_back()) {
+        Pending& command = passed.back();
         const std::optional<bool> was_done = state_.was_done(command.cursor);
-        const bool is_revived = was_overtaken && is_safe(command);
+        const bool has_failed = state_.has_gone_back && was_done == false;
         const bool has_ended =
             command.seen.reported == Outcome::failed || (!state_.has_gone_back && was_done);
-        if (state_.has_gone_back && was_done == false && !is_revived) {
-            may_revive &= was_overtaken || is_safe(command) || !command.seen.applies;
-        } else if (is_revived || (is_safe(command) && !has_ended)) {
-            found.push_back(command);
-        } else {
+        const bool was_overtaken = std::ranges::count(state_.overtaken, command.cursor) > 0;
+        if (has_failed ? was_overtaken && !is_safe(command) : !command.request.fault.empty()) {
+            continue;
+        }
+        if (!has_failed && (!is_safe(command) || has_ended)) {
+            break;
+        }
+        // One that was refused stays so, and keeps its effect on those before it.
+        command.seen.failed_before |= !is_safe(command);
+        command.seen.applies &= !has_failed || was_overtaken || !is_safe(command);
+        found.push_back(command);
+        through_safe = is_safe(command) ? found.size() : through_safe;
+        if (!has_failed && command.until_start_s() <= 0) {
             break;
         }
     }
+    found.resize(through_safe);
     return found;
 }
 

@@ -44,8 +44,8 @@ private:
     [[nodiscard]] bool read_again(const Inbox& inbox, const InboxReading& reading, Pending& command);
     void drop_known(std::vector<Pending>& news) const;
     void look_back(const Inbox& inbox, std::vector<Pending>& news);
-    // Newest first, back to one that is due.
-    [[nodiscard]] std::vector<Pending> last_safe_ones(std::vector<Pending> passed) const;
+    // Newest first, back to the last safe one that has not failed.
+    [[nodiscard]] std::vector<Pending> to_judge_again(std::vector<Pending> passed) const;
     void renew(Pending& command, Pending again) const;
     void take_in(std::vector<Pending> commands);
     void note_situation(const NodeView& view, const InboxReading& reading, double began_s);

@@ -29,7 +29,6 @@ struct Later {
     bool is_wanted = false;
     bool is_doubted = false;
     bool bars_unsafe = false;
-    bool may_bar_unsafe = false;
     bool has_move = false;
     std::optional<double> calling_off_s;  // the earliest stamp of one that calls a waiting unsafe one off
     bool has_untold_safe_start = false;
@@ -121,13 +120,14 @@ Ruling rule_on(const Pending& command, const Later& later, const Situation& now)
     if (command.seen.precedes_skipped) {
         return {Ruling::Kind::unusable, "a later command was skipped"};
     }
-    if (command.is_safe && command.may_have_happened && is_due(command)) {
-        return {Ruling::Kind::refused, interrupted};
-    }
     if (command.is_safe) {
         const bool came_late =
             command.seen.expiry == Expiry::expired && !command.is_timely && !has_moved(command);
-        return came_late ? Ruling{Ruling::Kind::unusable, too_old} : Ruling{};
+        if (came_late) {
+            return {Ruling::Kind::unusable, too_old};
+        }
+        return command.may_have_happened && is_due(command) ? Ruling{Ruling::Kind::refused, interrupted}
+                                                            : Ruling{};
     }
     Ruling ruling = rule_on_unsafe(command, now);
     if (ruling.kind == Ruling::Kind::good && later.has_untold_safe_start && is_due(command)) {
@@ -223,8 +223,8 @@ Fate fate_of(const Pending& command, const Ruling& ruling, const Later& later, c
     if (!is_due(command)) {
         return {Fate::Kind::early};
     }
-    const bool may_move = command.is_safe ? may_move_safely(command, later, now)
-                                          : !later.may_bar_unsafe && may_move_unsafely(command, now);
+    const bool may_move =
+        command.is_safe ? may_move_safely(command, later, now) : may_move_unsafely(command, now);
     return {may_move && !later.has_move ? Fate::Kind::move : Fate::Kind::held};
 }
 
@@ -259,21 +259,31 @@ void add(Later& later, const Pending& command, const Ruling& ruling, const Fate&
     }
 }
 
-}  // namespace
-
-std::vector<Fate> decide(std::span<const Pending> commands, const Situation& now) {
+std::vector<Fate> fates_if(bool do_topics_appear, std::span<const Pending> commands, const Situation& now) {
     std::vector<Fate> fates(commands.size());
     Later later;
     for (std::size_t place = commands.size(); place-- > 0;) {
         const Pending& command = commands[place];
-        if (!later.has_moved && may_await_its_topic(command, now)) {
-            fates[place] = {Fate::Kind::doubted};
-            later.may_bar_unsafe = !now.once;
-            continue;
-        }
+        const bool awaits_topic = !later.has_moved && may_await_its_topic(command, now);
         const Ruling ruling = rule_on(command, later, now);
-        fates[place] = fate_of(command, ruling, later, now);
-        add(later, command, ruling, fates[place], now);
+        const Fate fate = fate_of(command, ruling, later, now);
+        if (!awaits_topic || !do_topics_appear) {
+            add(later, command, ruling, fate, now);
+        }
+        fates[place] = awaits_topic ? Fate{Fate::Kind::doubted} : fate;
+    }
+    return fates;
+}
+
+}  // namespace
+
+std::vector<Fate> decide(std::span<const Pending> commands, const Situation& now) {
+    std::vector<Fate> fates = fates_if(false, commands, now);
+    const std::vector<Fate> hopes = fates_if(true, commands, now);
+    for (std::size_t place = 0; place < fates.size(); ++place) {
+        if (fates[place].has_ended() && !hopes[place].has_ended()) {
+            fates[place] = {Fate::Kind::doubted};
+        }
     }
     return fates;
 }

@@ -46,6 +46,8 @@ struct Fate {
     Kind kind = Kind::held;
     std::string reason;         // if it has failed
     bool is_overtaken = false;  // by a later command, and nothing else is wrong with it
+
+    [[nodiscard]] bool has_ended() const { return kind == Kind::over || kind == Kind::failed; }
 };
 
 // The fate of each command. They are in the log's order, and at most one is to move.

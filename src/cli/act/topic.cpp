@@ -163,8 +163,9 @@ bool means_schedule(std::string_view text, const Topic& topic, const std::vector
     while (text.find('=') != std::string_view::npos) {
         const std::string_view before = trimmed(take(text, text.find('=')));
         take(text, text.find_first_not_of(blanks, 1));
+        const bool may_be_unit = !before.empty() && starts_with_digit(before.substr(before.size() - 1));
         if (before.ends_with(any_unit) || ends_in_name(before, unit_names) ||
-            (!topic.actions.empty() && starts_with_number(text))) {
+            (!topic.actions.empty() && (may_be_unit || starts_with_number(text)))) {
             return true;
         }
     }

@@ -28,6 +28,19 @@ TEST(LostHistory, ButARefusedOneThatTheLogStillHasDoes) {
     EXPECT_EQ(gate.moves, Words{"open"});
 }
 
+TEST(LostHistory, AndAStaleOneDoesNot) {
+    UnitRig gate;
+    gate.add("close *=60");
+    gate.add("open", {{"waited_s", 80}, {"age_max_s", nullptr}});
+    gate.step();
+    gate.add("open");
+    gate.step();
+    gate.log.pop_back();
+    gate.status["mesh_time"] = 70;
+    gate.step_at({60, 70, 100});
+    EXPECT_EQ(gate.moves, (Words{"open", "close"}));
+}
+
 TEST(LostHistory, ReplaysNoCloseWhoseOutcomeIsForgotten) {
     UnitRig gate;
     for (int count = 0; count < 270; ++count) {

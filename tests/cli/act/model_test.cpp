@@ -18,6 +18,7 @@ struct Given {
     int start_s = 0;
     bool is_done = false;
     bool is_refused = false;
+    bool came_in_time = false;  // a safe one, which has expired since
 };
 
 // It knows nothing of cursors, files or waits.
@@ -33,7 +34,7 @@ Given* wanted(std::vector<Given>& log, int now_s) {
         }
         const bool is_called_off =
             std::exchange(calling_off_s, one->stamp_s) < due_s && one->sort != Sort::safe;
-        if (is_called_off || due_s > now_s) {
+        if ((is_called_off && !one->is_done) || due_s > now_s) {
             continue;
         }
         if (!one->is_refused && (one->sort == Sort::safe ? one->is_done || !bars_safe : !bars_unsafe)) {
@@ -73,6 +74,30 @@ public:
         check(wanted(log_, now_s));
     }
 
+    // The node gives up the end of its log, and every start time then passes.
+    void lose_history(int round) {
+        const std::size_t kept = random_.below(log_.size() + 1);
+        story += fmt::format("\n{} are kept", kept);
+        log_.resize(kept);
+        unit_.log.resize(kept);
+        unit_.status["delivered"] = unit_.status["newest_index"] = kept;
+        unit_.moved.clear();
+        const int end_s = (round + 4) * round_s;
+        for (int now_s = round * round_s; now_s <= end_s; now_s += 25) {
+            set_time(now_s);
+            unit_.step();
+        }
+        for (const LogIndex index : unit_.moved) {
+            const Given& one = log_.at(index - 1);
+            EXPECT_TRUE(one.sort == Sort::safe || one.stamp_s + one.start_s >= round * round_s) << index;
+            EXPECT_FALSE(unit_.topic.once && one.is_done) << index;
+        }
+        if (const Given* const want = wanted(log_, end_s); want != nullptr && !unit_.topic.once) {
+            EXPECT_TRUE(want->sort != Sort::safe || (!unit_.moves.empty() && unit_.moves.back() == "close"));
+            EXPECT_TRUE(want->sort == Sort::safe || !want->is_done || unit_.moved.empty());
+        }
+    }
+
     std::string story;
 
 private:
@@ -101,7 +126,11 @@ private:
         Json fields{{"stamp", now_s}};
         if (sort <= Sort::unsafe && random_.chance(0.4)) {
             text["start_s"] = one.start_s = random_.chance(0.5) ? round_s : 3 * round_s;
-        } else if (sort == Sort::expired) {
+        } else if (sort == Sort::safe && random_.chance(0.3)) {
+            fields.update({{"expiry", "expired"}, {"came_in_time", one.came_in_time = true}});
+        } else if (sort == Sort::doubtful && !unit_.topic.once && random_.chance(0.3)) {
+            text["action"] = "shut";
+        } else if (sort == Sort::expired || (sort == Sort::doubtful && is_safe && random_.chance(0.3))) {
             fields["expiry"] = "expired";
         } else if (sort == Sort::stale) {
             fields["waited_s"] = 80;
@@ -132,6 +161,8 @@ private:
                 const bool is_past = unit_.topic.once && one.stamp_s + one.start_s <= now_s;
                 one.is_refused |= is_past;
                 one.is_done = false;
+                one.sort = one.came_in_time ? Sort::doubtful : one.sort;
+                one.is_refused |= one.came_in_time;
             }
         } else if (fault == Fault::freeze) {
             unit_.is_silent = true;
@@ -178,6 +209,8 @@ TEST(ActModel, AUnitDoesWhatTheRulesWantWhateverItsBatchesAndFaults) {
             trial.play(round);
             ASSERT_FALSE(HasFailure()) << "seed " << seed << trial.story;
         }
+        trial.lose_history(16);
+        ASSERT_FALSE(HasFailure()) << "seed " << seed << trial.story;
     }
 }
 

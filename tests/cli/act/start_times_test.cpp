@@ -135,6 +135,13 @@ TEST(Event, IsEndedByASafeActionThatIsSuperseded) {
     EXPECT_THAT(siren.reports, testing::UnorderedElementsAre("1 stopped", "2 superseded", "3 done"));
 }
 
+TEST(Gate, DoesNotOpenAtOnceForAMistypedTimeOfAnother) {
+    UnitRig gate;
+    gate.add("open gate-3=ten");
+    gate.step();
+    EXPECT_EQ(gate.reports, Words{"1 no time for this unit"});
+}
+
 TEST(Gate, ATimedCloseWaitsHoweverAnothersNameIsSpelledButNotBehindASentence) {
     for (const auto& [first, waits] : {std::pair{"North Gate", true},
                                        {"Mt. Baldy Gate", true},

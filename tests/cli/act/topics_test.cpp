@@ -142,7 +142,8 @@ TEST_F(TwoTopics, ASwappedGateTakesItsPositionThoughTheOtherStartsLaterButNotHou
 TEST_F(TwoTopics, ACloseDoesNotWaitForThat) {
     others.clear();
     add("close");
-    add("door open");
+    add("open *=5");
+    add("door open");  // if it is of no topic, it has called that off
     swap();
     step_at({0, 6});
     EXPECT_EQ(moves, Words{"close"});

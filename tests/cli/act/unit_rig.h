@@ -60,6 +60,7 @@ public:
                 entry["failed_before"] = true;
             }
             entry.erase("reported");
+            entry.erase("came_in_time");
         }
         restart();
     }
