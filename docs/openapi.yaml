@@ -176,7 +176,7 @@ paths:
         "200":
           description: >-
             A feature for each unit, with a null geometry if it has no place. Its properties are a Unit's, made flat:
-            `zones` are joined by `;`, and the last command's begin with `last_command_`.
+            `zones` are joined by `;`, and its commands' begin with `last_command_` and `wanted_`.
           content:
             application/geo+json: {schema: {type: string}}
         default: {$ref: "#/components/responses/Error"}
@@ -223,7 +223,7 @@ paths:
           text/plain: {schema: {type: string, description: 1 to 32 bytes of UTF-8}}
       responses:
         "200":
-          description: This unit has saved it, and repeats it until a console has it
+          description: This unit has saved it, and repeats it until a console has it. Or a console has saved it already
           content:
             application/json:
               schema: {type: object, required: [id, received], properties: {id: {type: string}, received: {type: boolean}}}
@@ -240,13 +240,14 @@ paths:
             application/x-ndjson:
               schema:
                 type: object
-                required: [id, cursor, node, name, text, age_min_s]
+                required: [id, cursor, node, name, text, saved, age_min_s]
                 properties:
                   id: {type: string, description: The same at every console.}
                   cursor: {type: string}
                   node: {type: integer}
                   name: {type: string, nullable: true}
                   text: {type: string}
+                  saved: {type: boolean, description: "If false, this console may lack it after a restart."}
                   age_min_s: {type: integer, description: "It is at least this old. Time on the air, and before a restart, is not counted."}
         default: {$ref: "#/components/responses/Error"}
 
@@ -480,6 +481,7 @@ components:
       properties:
         error: {type: string, description: A code such as `queue_full`.}
         message: {type: string}
+        id: {type: string, description: An event that this unit sends despite the error.}
         holders: {type: array, items: {type: integer}, description: "With `held`: the consoles that may hold the subject."}
 
     Receipt:
@@ -637,19 +639,23 @@ components:
         state: {type: string, nullable: true}
         state_age_s: {type: number, nullable: true, description: "The age of the last answer or receipt that vouched for `state`."}
         last_command_known: {type: boolean, description: "False if this console lacks that part of the log."}
-        last_command:
-          type: object
-          nullable: true
-          properties:
-            index: {type: integer, format: int64}
-            console: {type: integer}
-            text: {type: string}
-            age_max_s: {type: number, nullable: true}
-            zone: {type: string, nullable: true}
-            verdict: {$ref: "#/components/schemas/Verdict"}
-            receipt: {$ref: "#/components/schemas/ReceiptState"}
-            receipt_proven: {type: boolean, description: The unit has proved that receipt to this console.}
-            reason: {type: string, nullable: true}
+        last_command: {$ref: "#/components/schemas/UnitCommand"}
+        wanted_known: {type: boolean, description: "False if this console cannot tell `wanted`, which is the command that the page judges this unit by."}
+        wanted: {$ref: "#/components/schemas/UnitCommand"}
+
+    UnitCommand:
+      type: object
+      nullable: true
+      properties:
+        index: {type: integer, format: int64}
+        console: {type: integer}
+        text: {type: string}
+        age_max_s: {type: number, nullable: true}
+        zone: {type: string, nullable: true}
+        verdict: {$ref: "#/components/schemas/Verdict"}
+        receipt: {$ref: "#/components/schemas/ReceiptState"}
+        receipt_proven: {type: boolean, description: The unit has proved that receipt to this console.}
+        reason: {type: string, nullable: true}
 
     Status:
       type: object

@@ -2,6 +2,8 @@
 
 **Found by** the tester of the page and the tools. "light on" turned the banner green, and a zone's "sound" took FAILED off TAK.
 
-**Cause,** as read. The table keeps one last command for each unit, whatever its topic and whomever it is meant for.
+**Cause.** The table keeps one last command for each unit, whatever its topic and whomever it is meant for.
 
-**Open.** No fix has been tried. `test_open_bugs_of_displays.py` shows it.
+**Fix.** The table gives each unit's [wanted command](../wanted-command.md), and the page, TAK and `emberline nodes` go by that.
+
+**Test.** `test_no_later_command_but_a_position_hides_a_gates_failed_close`.

@@ -4,6 +4,6 @@
 
 **Cause.** The bridge wrote an unknown wait as a year.
 
-**Fix.** It also gives `given_within_s`, from its last mark. Still open: a command given at the console after an idle bridge's last mark is spared.
+**Fix.** It also gives `given_within_s`, from its last mark. An idle bridge dates that mark anew each second, at QoS 0. Still open: a command given at the console after the bridge had stopped is spared, since nothing tells which came first.
 
-**Test.** `Precedence.AnUndatedOne*` and `Precedence.OpenBug*`.
+**Test.** `test_an_undated_urgent_close_cancels…`, `Precedence.AnUndatedOne*` and `Precedence.OpenBug*`.

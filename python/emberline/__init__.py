@@ -8,6 +8,7 @@ import json
 import os
 import secrets
 import selectors
+import socket
 import ssl
 import time
 import urllib.parse
@@ -153,10 +154,10 @@ class Node:
 
     def _connect(self, url: str, patience_s: float) -> http.client.HTTPConnection:
         parts = urllib.parse.urlsplit(url)
-        if parts.scheme == "http" and _is_loopback(parts.hostname):
+        if parts.scheme == "http" and _is_this_machine(parts.hostname):
             return http.client.HTTPConnection(parts.netloc, timeout=patience_s)
         if parts.scheme != "https":
-            raise ValueError(f"{url} must begin with https://, or with http:// and a loopback address")
+            raise ValueError(f"{url} must begin with https://, or with http:// and an address of this machine")
         return http.client.HTTPSConnection(parts.netloc, timeout=patience_s, context=self._trust)
 
     def _await_default(self, connection: http.client.HTTPConnection) -> None:
@@ -195,9 +196,13 @@ class Node:
             raise NoAnswer(f"no answer from the node: {cause}") from cause
 
 
-def _is_loopback(host: str | None) -> bool:
+def _is_this_machine(host: str | None) -> bool:
     """A token must not cross a network in the clear."""
     try:
-        return host == "localhost" or ipaddress.ip_address(host or "").is_loopback
-    except ValueError:
+        if host == "localhost" or (address := ipaddress.ip_address(host or "")).is_loopback:
+            return True
+        with socket.socket(socket.AF_INET6 if address.version == 6 else socket.AF_INET, socket.SOCK_DGRAM) as probe:
+            probe.connect((host, 1))  # which sends nothing
+            return bool(probe.getsockname()[0] == probe.getpeername()[0])
+    except (ValueError, OSError):
         return False

@@ -9,9 +9,9 @@
 #include "cli/act/actuator.h"
 #include "cli/act/program_runner.h"
 #include "cli/act/state_folder.h"
-#include "cli/bridge/boot_clock.h"
 #include "cli/commands.h"
 #include "cli/operate/node_target.h"
+#include "daemon/http/boot_clock.h"
 #include "daemon/http/url.h"
 #include "modem/wall_clock.h"
 

@@ -33,6 +33,7 @@ struct BridgeOptions {
     std::optional<std::filesystem::path> password_file;
     std::optional<std::filesystem::path> ca_file;
     std::optional<std::string> cot;
+    std::string interface;
     int cot_interval_s = 10;
 };
 
@@ -128,7 +129,7 @@ bool attempt(const std::function<void()>& work, std::string& trouble) {
 
 [[noreturn]] void run_cot_feed(const BridgeOptions& options, Output& output) {
     const std::chrono::seconds interval{options.cot_interval_s};
-    CotFeed feed{options.cot.value(), interval, output};
+    CotFeed feed{options.cot.value(), options.interface, interval, output};
     for (std::string told;; std::this_thread::sleep_for(told.empty() ? interval : reconnect_interval)) {
         std::string trouble;
         attempt([&] { feed.send_table(options.node); }, trouble);
@@ -156,7 +157,10 @@ bool attempt(const std::function<void()>& work, std::string& trouble) {
     BridgeDisk disk{absolute(options.cursor).parent_path(),
                     [&](std::string_view words) { output.note(printable(words)); }};
     CursorFile file{options.cursor, disk};
-    ToldAnswers answers{.open = {options.cursor.string() + ".open", disk}};
+    if (!file.cursor() && exists(options.cursor)) {
+        output.note(printable(options.cursor.string()) + " is damaged, so the log is published again");
+    }
+    ToldAnswers answers{.open = {open_commands_path(options.cursor), disk}};
     WallTime next_visit = WallClock::now();
     for (std::string told;; std::this_thread::sleep_for(reconnect_interval)) {
         std::string trouble;
@@ -211,6 +215,11 @@ void add_bridge_command(Command program) {
     command.option("--cot-interval", options.cot_interval_s, "The pause after each table of units")
         .value_name("SECONDS")
         .between(1, 3600)
+        .needs(cot);
+    command
+        .option("--interface", options.interface,
+                "The network for --cot; a group needs it if there are several")
+        .value_name("NAME")
         .needs(cot);
     options.node.add_options(command);
     command.on_run([&options](Output& output) -> ExitCode { run_bridge(options, output); });

@@ -151,6 +151,7 @@ public:
     // At a console: those on its roster, in its log or in a census, rising.
     [[nodiscard]] std::vector<NodeId> units() const;
     [[nodiscard]] UnitStatus unit(Instant now, NodeId id);
+    [[nodiscard]] LastCommand fate_of(Entry entry, NodeId unit) const;
     [[nodiscard]] LinkSurvey links(Instant now) const;
     [[nodiscard]] OrdersInForce orders_in_force() const;
     [[nodiscard]] const RosterLog& roster() const;

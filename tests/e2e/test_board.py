@@ -240,17 +240,20 @@ def test_a_wall_display_with_no_places_has_a_board_and_no_buttons(lone_console, 
 def test_a_unit_is_good_only_if_it_is_heard_and_as_wanted(lone_console, browser):
     open_board(browser, lone_console)
     done = {"index": 1, "text": "close", "zone": None, "verdict": "applies", "receipt": "done"}
+    elsewhere = {**done, "console": 2, "receipt": "unknown", "age_max_s": 30}
     gate = {"node": 9, "kind": "gate", "heard": True, "battery": None, "state": "close", "state_age_s": 1,
-            "last_command": done, "last_command_known": True}
+            "wanted": done, "wanted_known": True}
     cases = [({}, ""), ({"state": "gate close, light on"}, ""), ({"kind": "siren", "state": None}, ""),
              ({"heard": None}, "not checked"), ({"heard": False}, "silent"), ({"battery": 5}, "low battery"),
              ({"state": "open"}, "not as wanted"), ({"state": "gate open, light on"}, "not as wanted"),
-             ({"state": "open", "last_command": {**done, "text": '{"action": "Close"}'}}, "not as wanted"),
-             ({"state": "unknown"}, "no position"), ({"state": None, "last_command": None}, "no state"),
-             ({"last_command": None, "last_command_known": False}, "wanted unknown"),
-             ({"last_command": {**done, "receipt": "delivered"}}, "not done yet"),
-             ({"last_command": {**done, "receipt": "disputed"}}, "two units"),
-             ({"last_command": {**done, "verdict": "forged"}}, "wanted unknown")]
+             ({"state": "open", "wanted": {**done, "text": '{"action": "Close"}'}}, "not as wanted"),
+             ({"state": "unknown"}, "no position"), ({"state": None, "wanted": None}, "no state"),
+             ({"wanted": None, "wanted_known": False}, "wanted unknown"),
+             ({"wanted": {**done, "receipt": "delivered"}}, "not done yet"),
+             ({"wanted": {**done, "receipt": "disputed"}}, "two units"),
+             ({"state": "open", "state_age_s": 50, "wanted": elsewhere, "last_command": elsewhere}, "not checked"),
+             ({"state": "open", "wanted": elsewhere, "last_command": elsewhere}, "not done yet"),
+             ({"wanted": elsewhere}, ""), ({"state": "jammed", "wanted": elsewhere}, "no outcome")]
     assert browser.execute_script("""return import("./condition.js").then(({ conditionOf }) =>
         arguments[0].map((unit) => conditionOf(unit, true).word))""", [{**gate, **change} for change, _ in cases]) == [
             word for _, word in cases]
@@ -261,9 +264,9 @@ def test_a_report_on_its_way_is_neither_well_nor_a_call_for_attention(lone_conso
 
     def banner(age_s, receipt="delivered", slowdown=1):
         last = {"index": 1, "text": "close", "verdict": "applies", "receipt": receipt, "age_max_s": age_s}
-        return browser.execute_script("""const [last_command, slowdown] = arguments;
+        return browser.execute_script("""const [wanted, slowdown] = arguments;
             return Promise.all([import("./condition.js"), import("./banner.js")]).then(([rules, banner]) => {
-              const unit = { node: 9, kind: "gate", heard: true, state: "open", last_command, askedAt: Date.now() };
+              const unit = { node: 9, kind: "gate", heard: true, state: "open", wanted, askedAt: Date.now() };
               const item = { unit, condition: rules.conditionOf(unit, true, slowdown) };
               banner.showStanding({ role: "console", alarms: [] }, [item, item]);
               return [document.getElementById("banner").className, document.getElementById("headline").innerText];

@@ -67,3 +67,30 @@ def test_a_reader_skips_no_event_when_its_last_was_unsaved(make_mesh):
     post(console, b"FIRE")
     eventually(lambda: "smoke" in texts_at(console))
     assert "FIRE" in texts_at(console, after=cursor)
+
+
+def test_a_unit_whose_card_is_full_has_a_console_save_its_event(mesh):
+    sound, full = mesh.consoles
+    for unit, text in (full, "smoke"), (mesh.relays[0], "fire"):
+        unit.set_disk_full(True)
+        post(unit, text)
+        assert [event["saved"] for event in events_at(sound) if event["text"] == text] == [True]
+    eventually(lambda: "fire" in texts_at(full))
+    assert [event["saved"] for event in events_at(full)] == [False, False]
+
+
+def test_the_repeat_of_a_refused_post_is_the_same_event(make_mesh):
+    mesh = make_mesh(consoles=1, relays=5)
+    mesh.start()
+    [console], sensor = mesh.consoles, mesh.relays[0]
+    console.kill()
+    sensor.set_disk_full(True)
+    answers = [sensor.call("POST", "/v1/events", "fire") for _ in range(2)]
+    assert [answer.refusal for answer in answers] == [(503, "disk_failing")] * 2
+    sensor.set_disk_full(False)
+    answers.append(eventually(lambda: (last := sensor.call("POST", "/v1/events", "fire")).status == 200 and last))
+    console.start()
+    post(sensor, "fire")
+    eventually(lambda: len(events_at(console)) > 1)
+    [first] = {answer.json["id"] for answer in answers}
+    assert sorted(event["id"] == first for event in events_at(console)) == [False, True]

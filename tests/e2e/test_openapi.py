@@ -167,6 +167,7 @@ def test_every_answer_fits_it_and_every_field_of_it_is_answered(named_mesh, oper
     assert call(console, "POST", "/v1/orders", b"unsigned").status == 409
     assert call(gate, "GET", "/v1/nodes").status == 409
     assert call(console, "POST", "/v1/events", b"smoke").status == 200
+    eventually(lambda: call(gate, "POST", "/v1/events", b"smoke", wait="true", timeout_s=0).status == 504)
     cli("revoke", named_mesh.relays[-1].id, "--data", console.data, "--timeout", PATIENCE_S)
     assert call(console, "GET", "/v1/orders").json["orders"]
     for node, method, path, query in [

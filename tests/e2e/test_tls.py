@@ -64,7 +64,7 @@ def test_a_handshake_that_waits_for_a_frozen_node_counts_towards_the_expiry(lone
 def test_a_node_is_trusted_for_private_names_only_and_outlives_a_broken_handshake(lone_console):
     lone_console.stop()
     greeting = lone_console.mesh.spawn(*lone_console.arguments(), "--host-name", "base.local", "--host-name",
-                                       "base.example", "--json").stdout.readline()
+                                       "base.example", "--host-name", "192.0.2.9", "--json").stdout.readline()
     lone_console.url = json.loads(greeting)["url"]
 
     def greet(name):
@@ -76,6 +76,7 @@ def test_a_node_is_trusted_for_private_names_only_and_outlives_a_broken_handshak
     with pytest.raises(ssl.SSLCertVerificationError):
         greet("base.example")
     greet("base.local")
+    greet("192.0.2.9")  # as through a port forward
     text = subprocess.check_output(["openssl", "x509", "-text", "-in", lone_console.bundle / "api-cert.pem"], text=True)
     assert "Name Constraints: critical" in text and "DNS:local\n" in text
 

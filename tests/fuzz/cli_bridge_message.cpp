@@ -1,8 +1,8 @@
 // Any message from a broker gives a submit or an InputError, and no date gives it a wait below zero.
-#include "cli/bridge/boot_clock.h"
 #include "cli/bridge/command_message.h"
 #include "cli/bridge/retained_cursor.h"
 #include "core/base/require.h"
+#include "daemon/http/boot_clock.h"
 
 namespace {
 

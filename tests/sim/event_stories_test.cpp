@@ -102,6 +102,146 @@ TEST(EventStory, AnEmptiedConsoleKeepsABulletinUntilItKnowsItsAuthor) {
     EXPECT_FALSE(holds_it_unread());
 }
 
+bool hears_within(Mesh& mesh, NodeId console, std::size_t count, Duration limit) {
+    return mesh.run_until([&] { return heard_at(mesh, console).size() == count; }, limit);
+}
+
+TEST(EventStory, AConsoleThatCannotBeAdmittedHasItWithinFiveSecondsOfItsBoot) {
+    for (const Duration waited : {0s, 1s, 7s, 20s, 33s, 100s}) {
+        SCOPED_TRACE(to_seconds(waited));
+        Mesh mesh{field(yard_of(6), 2)};
+        warm_up(mesh);
+        const NodeId truck = node(2);
+        const NodeId sensor = node(3);
+        mesh.crash(truck);
+        ASSERT_TRUE(makes_progress(mesh));
+        ASSERT_THAT(mesh.status(sensor).sources, ElementsAre(node(1)));
+        for (const std::size_t other : {1, 4, 5, 6}) {
+            mesh.crash(node(other));
+        }
+        const EventId id = raise_at(mesh, sensor, "FIRE");
+        mesh.run_for(waited);
+        mesh.boot(truck);
+        EXPECT_LE(seconds_until(mesh, [&] { return !is_waiting(mesh, sensor, id); }), 5);
+    }
+}
+
+TEST(EventStory, AConsoleThatLacksEntriesTakesItAllTheSame) {
+    Mesh mesh{field(yard_of(6), 2)};
+    warm_up(mesh);
+    mesh.crash(node(2));
+    mesh.act(ActionKind::wipe_disk, node(2));
+    for (int count = 0; count < 600; ++count) {
+        mesh.submit(node(1), std::to_string(count) + std::string(190, '.'));
+    }
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.delivered_count(node(3)) == 600; }, 3min));
+    for (const std::size_t other : {1, 4, 5, 6}) {
+        mesh.crash(node(other));
+    }
+    mesh.boot(node(2));
+    mesh.run_for(4s);
+    raise_at(mesh, node(3), "FIRE");
+    EXPECT_TRUE(hears_within(mesh, node(2), 1, 5s));
+}
+
+TEST(EventStory, AConsoleThatSleptTellsItAgain) {
+    for (const Duration sleep : {60s, 122s, 600s}) {
+        Mesh mesh{field(yard_of(7), 2)};
+        warm_up(mesh);
+        mesh.crash(node(1));
+        raise_at(mesh, node(2), "FIRE");
+        mesh.run_for(2s);
+        mesh.act(ActionKind::pause, node(2));
+        mesh.run_for(sleep);
+        mesh.act(ActionKind::resume, node(2));
+        mesh.run_for(80s);
+        mesh.boot(node(1));
+        EXPECT_TRUE(hears_within(mesh, node(1), 1, 30s)) << to_seconds(sleep);
+    }
+}
+
+TEST(EventStory, ARestartedConsoleDoesNotPayForOldBulletinsAgain) {
+    Mesh mesh{field(yard_of(11), 1)};
+    warm_up(mesh);
+    for (std::size_t number = 0; number < 200; ++number) {
+        raise_at(mesh, node(2 + number % 10), std::to_string(number) + std::string(27, '.'));
+    }
+    ASSERT_TRUE(hears_within(mesh, node(1), 200, 5min));
+    mesh.run_for(30s);
+    mesh.crash(node(1));
+    mesh.boot(node(1));
+    mesh.run_for(10s);
+    for (int count = 0; count < 5; ++count) {
+        raise_at(mesh, node(2), "FIRE");
+    }
+    EXPECT_TRUE(hears_within(mesh, node(1), 205, 10s));
+}
+
+TEST(EventStory, ANewEventIsAnsweredBeforeOldOnesAreToldAgain) {
+    Mesh mesh{field(yard_of(5), 1)};
+    warm_up(mesh);
+    for (std::size_t number = 0; number < 200; ++number) {
+        raise_at(mesh, node(2 + number % 4), std::to_string(number) + std::string(27, '.'));
+    }
+    ASSERT_TRUE(hears_within(mesh, node(1), 200, 5min));
+    mesh.run_for(10s);
+    mesh.crash(node(1));
+    mesh.run_for(3min);
+    mesh.boot(node(1));
+    mesh.run_for(30s);
+    const EventId id = raise_at(mesh, node(2), "FIRE");
+    EXPECT_LE(seconds_until(mesh, [&] { return !is_waiting(mesh, node(2), id); }), 10);
+}
+
+TEST(EventStory, AConsoleWhoseCardIsFullHasAnotherSaveItsEvents) {
+    Mesh mesh{field(yard_of(7), 2)};
+    warm_up(mesh);
+    mesh.act(ActionKind::fill_disk, node(2));
+    std::size_t count = 0;
+    for (const Duration later : {0min, 1min, 5min}) {
+        mesh.run_for(later);
+        const EventId id = raise_at(mesh, node(2), "FIRE");
+        EXPECT_LE(seconds_until(mesh, [&] { return !is_waiting(mesh, node(2), id); }), 5);
+        EXPECT_THAT(heard_at(mesh, node(1)), testing::SizeIs(++count));
+        mesh.submit(node(1), "close");  // so the order drops the other
+    }
+}
+
+TEST(EventStory, AnOnlyConsoleWhoseCardIsFullStillShowsEveryEvent) {
+    Mesh mesh{field(yard_of(7), 1)};
+    warm_up(mesh);
+    mesh.act(ActionKind::fill_disk, node(1));
+    for (int count = 0; count < 7; ++count) {
+        raise_at(mesh, node(1), "smoke");
+        raise_at(mesh, node(3), "FIRE");
+    }
+    EXPECT_TRUE(hears_within(mesh, node(1), 14, 60s));
+}
+
+TEST(EventStory, AConsoleIsToldAgainWhatItsCardDidNotTake) {
+    for (const Duration full_for : {100s, 200s, 1000s}) {
+        Mesh mesh{field(yard_of(7), 2)};
+        warm_up(mesh);
+        mesh.act(ActionKind::fill_disk, node(2));
+        raise_at(mesh, node(3), "FIRE");
+        mesh.run_for(full_for);
+        ASSERT_THAT(heard_at(mesh, node(2)), ElementsAre("FIRE"));
+        mesh.act(ActionKind::copy_disk, node(2));  // a crash might let the write under way through
+        mesh.crash(node(2));
+        mesh.act(ActionKind::restore_disk, node(2));
+        mesh.run_for(2min);
+        mesh.boot(node(2));
+        EXPECT_TRUE(hears_within(mesh, node(2), 1, 60s)) << to_seconds(full_for);
+
+        // And then the telling ends.
+        mesh.run_for(5min);
+        mesh.crash(node(2));
+        mesh.act(ActionKind::wipe_disk, node(2));
+        mesh.boot(node(2));
+        EXPECT_FALSE(hears_within(mesh, node(2), 1, 3min));
+    }
+}
+
 TEST(EventStory, AWholeFieldTripsAtOnceAndCommandsGoOn) {
     Scenario scenario = incident_field();
     add_load(scenario, nodes(1, 12), 5, 0s, 30s);

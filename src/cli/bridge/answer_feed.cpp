@@ -4,8 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "cli/bridge/boot_clock.h"
 #include "cli/operate/node_target.h"
+#include "daemon/http/boot_clock.h"
 
 namespace emberline {
 namespace {
@@ -47,6 +47,9 @@ void AnswerFeed::start(boost::asio::io_context& loop, const Mark& held, ReplyHan
         return held.boot != this_boot() || each.second.taken_ms >= held.sent_ms;
     });
     held_ = held;
+    for (const std::string& refusal : told_.open.refusals()) {
+        publish_refusal(refusal);
+    }
     std::size_t count = 0;
     std::map<Ticket, std::string> unlisted = told_.open.answers();
     const ApiReply listing = call_node(
@@ -109,10 +112,9 @@ void AnswerFeed::publish(const Answer& answer) {
         ahead_.insert(*answer.ticket);
         told_.taken.erase(*answer.ticket);
     }
+    require_room();
     publish(answer.line, {});
-    if (answer.ticket) {
-        told_.open.sync();  // before the broker is told that the message has arrived
-    }
+    told_.open.sync();  // before the broker is told that the message has arrived
 }
 
 void AnswerFeed::on_change(std::string_view line) {
@@ -121,7 +123,15 @@ void AnswerFeed::on_change(std::string_view line) {
     if (is_open_.insert_or_assign(ticket, true).second) {
         order_.push_back(ticket);
     }
-    const auto settle = [this, ticket, is_open = !is_final(command)] {
+    require_room();
+    using enum MqttClient::Backlog;
+    mqtt_.in_turn(
+        command.value("urgent", false) ? urgent_changes : changes,
+        std::bind_front(&AnswerFeed::tell_change, this, ticket, !is_final(command), std::string{line}));
+}
+
+void AnswerFeed::tell_change(Ticket ticket, bool is_open, std::string_view line) {
+    const auto settle = [this, ticket, is_open] {
         if (const auto found = is_open_.find(ticket); found != is_open_.end()) {
             found->second = is_open;
         }
@@ -154,10 +164,13 @@ std::string AnswerFeed::look_again(Ticket ticket, std::string_view line) {
     return newest;
 }
 
-void AnswerFeed::publish(std::string_view line, MqttClient::Done done) {
+void AnswerFeed::require_room() const {
     if (mqtt_.unanswered() >= unanswered_max) {
         throw CommandFailure(ExitCode::unreachable, "the broker does not keep up");
     }
+}
+
+void AnswerFeed::publish(std::string_view line, MqttClient::Done done) {
     const std::string text{line.substr(0, line.find('\n'))};
     if (const json answer = json::parse(text); answer.contains("ticket")) {
         const Ticket ticket = answer.at("ticket");
@@ -170,8 +183,16 @@ void AnswerFeed::publish(std::string_view line, MqttClient::Done done) {
                 }
             };
         }
+        mqtt_.publish(plan_.topics["answers"], text, MqttClient::Retain::no, std::move(done));
+    } else {
+        told_.open.note_refusal(text);
+        publish_refusal(text);
     }
-    mqtt_.publish(plan_.topics["answers"], text, MqttClient::Retain::no, std::move(done));
+}
+
+void AnswerFeed::publish_refusal(const std::string& text) {
+    mqtt_.publish(plan_.topics["answers"], text, MqttClient::Retain::no,
+                  [this] { told_.open.close_oldest_refusal(); });
 }
 
 }  // namespace emberline

@@ -33,6 +33,9 @@ public:
 private:
     void answer_if_forgotten(Ticket ticket);
     void on_change(std::string_view line);
+    void tell_change(Ticket ticket, bool is_open, std::string_view line);
+    void require_room() const;
+    void publish_refusal(const std::string& text);
     [[nodiscard]] std::string look_again(Ticket ticket, std::string_view line);
     void publish(std::string_view line, MqttClient::Done done);
 

@@ -6,6 +6,7 @@
 
 #include "cli/bridge/broker_visit.h"
 #include "cli/operate/node_target.h"
+#include "daemon/client/far_clock.h"
 #include "daemon/http/url.h"
 #include "table/text.h"
 
@@ -61,6 +62,7 @@ BridgeSession::BridgeSession(BridgePlan plan, CursorFile& file, ToldAnswers& tol
              .on_message = [this](const MqttClient::Message& message) { on_cursor(message.payload); }}),
       answers_(plan_, mqtt_, told),
       events_(plan_, mqtt_) {
+    plan_.node.clock = std::make_shared<FarClock>();
     if (plan_.takes_commands) {
         inbox_.emplace(
             loop_, plan_, file_,
@@ -235,9 +237,11 @@ void BridgeSession::publish_entry(std::string_view line) {
         throw CommandFailure(ExitCode::unreachable, "the node has started at the present");
     }
     const Bookmark taken{++published_, entry.value("hash", "")};
-    mqtt_.publish(plan_.topics["log"], timeless(std::move(entry)).dump(), Retain::no, [this, taken] {
-        acknowledged_ = taken;
-        read_log();
+    mqtt_.in_turn(MqttClient::Backlog::log, [this, taken, text = timeless(std::move(entry)).dump()] {
+        mqtt_.publish(plan_.topics["log"], text, Retain::no, [this, taken] {
+            acknowledged_ = taken;
+            read_log();
+        });
     });
 }
 

@@ -54,14 +54,21 @@ void CommandInbox::on_connected(bool resumed) {
 
 void CommandInbox::take_command(const MqttClient::Message& message) {
     ++taken_;
+    const WallTime came = WallClock::now();
     // A bridge or a broker that was frozen has a backlog too, on the same connection.
     const Provenance provenance{
         .is_backlog = !drained_ || WallClock::now() - *drained_ > expiry_default * plan_.slowdown,
         .is_suspect = is_suspect_,
         .is_retained = message.retained,
-        .came_after = drained_ ? drained_ : marked_};
+        .came_after = drained_ ? drained_ : marked_,
+        .may_await_index = came >= awaits_no_index_until_};
     const Answer answer = submit_message(plan_.node, message.payload, provenance);
     if (answer.is_nodes_refusal) {
+        // All messages wait while the console awaits a condition's index, so such waits must not add up.
+        if (const auto patience = condition_patience * plan_.slowdown;
+            WallClock::now() - came > patience / 2) {
+            awaits_no_index_until_ = WallClock::now() + 2 * patience;
+        }
         // Until the broker has a mark with the new count, it may bring this message again.
         if (OwnCursor own = file_.cursor().value(); own.refusals == mark_.refusals) {
             ++own.refusals;
@@ -141,8 +148,18 @@ void CommandInbox::probe() {
     mqtt_.unsubscribe(plan_.topics["status"], [this, asked = now()] {
         if (taken_ == asked.taken) {
             advance_to(asked);
+            redate_mark(asked);
         }
     });
+}
+
+// So the next session knows that what waits for it came later, however long this one was idle.
+void CommandInbox::redate_mark(const Moment& drained) {
+    if (on_their_way_.empty() && drained.boot_ms > last_.value().moment.boot_ms) {
+        RetainedCursor cursor = last_.value().cursor;
+        cursor.mark.value().sent_ms = drained.boot_ms;
+        mqtt_.retain_unqueued(plan_.topics["cursor"], to_text(cursor));
+    }
 }
 
 void CommandInbox::advance_to(const Moment& moment) {

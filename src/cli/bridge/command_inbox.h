@@ -7,9 +7,9 @@
 
 #include <deque>
 
-#include "cli/bridge/boot_clock.h"
 #include "cli/bridge/bridge_plan.h"
 #include "cli/bridge/command_message.h"
+#include "daemon/http/boot_clock.h"
 
 namespace emberline {
 
@@ -46,6 +46,7 @@ private:
     void mark_refusals();
     bool notice_flood();
     void probe();
+    void redate_mark(const Moment& drained);
     void advance_to(const Moment& moment);
 
     const BridgePlan& plan_;
@@ -61,6 +62,7 @@ private:
     std::uint64_t taken_at_drain_ = 0;
     int silent_ticks_ = 0;
     bool is_suspect_ = false;  // what the broker held at the start
+    WallTime awaits_no_index_until_;
     Moment began_ = now();
     MqttClient mqtt_;
 };

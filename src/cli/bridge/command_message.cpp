@@ -6,11 +6,12 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
-#include "cli/bridge/boot_clock.h"
 #include "cli/operate/node_target.h"
 #include "core/base/require.h"
 #include "core/service/console/command.h"
+#include "core/service/read/cursor.h"
 #include "daemon/api/documents.h"
+#include "daemon/http/boot_clock.h"
 #include "daemon/http/url.h"
 #include "table/text.h"
 
@@ -124,10 +125,12 @@ std::function<std::string()> wait_query(const json& message, const Provenance& p
     const bool has_own_expiry = message.value("expiry_s", json("never")) != "never";
     const bool is_live =
         !message.contains("clock") && !has_own_expiry && !provenance.is_backlog && !provenance.is_suspect;
-    return [is_live, since = provenance.is_suspect ? std::nullopt : date,
+    // With no place at all, an "open" would pass for newer than an urgent "close" that was given meanwhile.
+    const bool may_be_old = !date && (provenance.is_backlog || message.contains("clock"));
+    return [is_live, may_be_old, since = provenance.is_suspect ? std::nullopt : date,
             place = date ? std::nullopt : place_of(provenance)] {
         return (is_live ? "&waited_s=unknown" : time_option("waited_s", since)) +
-               (place ? time_option("given_within_s", place) : "");
+               (place || may_be_old ? time_option("given_within_s", place) : "");
     };
 }
 
@@ -160,6 +163,17 @@ ApiRequest request_of(const json& message, const Provenance& provenance) {
             .dated_query = wait_query(message, provenance)};
 }
 
+bool is_past_log(const NodeAddress& node, const json& message) {
+    if (!message.contains("if_quiet_since")) {
+        return false;
+    }
+    const std::string name = value_text("if_quiet_since", message.at("if_quiet_since"));
+    const std::optional<Cursor> cursor = parse_cursor(name);
+    const ApiReply status = call_node(node, {.target = "/v1/status", .patience = answer_patience});
+    return status.ok() && (cursor ? cursor->index : parse_number<LogIndex>(name)) >
+                              json::parse(status.body).at("delivered").get<LogIndex>();
+}
+
 }  // namespace
 
 ApiRequest read_message(const std::string& message, const Provenance& provenance) {
@@ -176,7 +190,13 @@ Answer submit_message(const NodeAddress& node, const std::string& message, const
     Answer answer;
     Document document;
     try {
-        const ApiReply reply = call_node(node, read_message(message, provenance));
+        const ApiRequest request = read_message(message, provenance);
+        const ApiReply reply =
+            provenance.may_await_index || !is_past_log(node, fields)
+                ? call_node(node, request)
+                : ApiReply{.body = to_line(
+                               {{"error", "past_log"},
+                                {"message", "the condition's index is past the end of this console's log"}})};
         if (!reply.failure.empty()) {
             fail_with(reply);
         }

@@ -12,6 +12,7 @@ struct Provenance {
     bool is_suspect = false;  // it may have been refused before, or meant for another mesh
     bool is_retained = false;
     std::optional<WallTime> came_after;  // to the broker
+    bool may_await_index = true;         // that its condition names
 };
 
 struct Answer {

@@ -28,6 +28,23 @@ std::string escaped(std::string_view text) {
     return safe;
 }
 
+// A console of an earlier release tells only of the last command.
+const json& wanted_of(const json& unit) {
+    return unit.at(unit.contains("wanted") ? "wanted" : "last_command");
+}
+
+// Another console's command has its outcome here only after a census, and only if it is the unit's last.
+bool may_be_outdated(const json& unit) {
+    constexpr double move_s_max = 15;
+    const json& wanted = wanted_of(unit);
+    if (wanted.is_null() || wanted.at("receipt") == "done" || wanted.at("text") == unit.at("state")) {
+        return false;
+    }
+    const json& age = wanted.at("age_max_s");
+    return wanted.at("receipt") != "unknown" || wanted == unit.at("last_command") ||
+           (!age.is_null() && unit.at("state_age_s") > age.get<double>() - move_s_max);
+}
+
 // A map shows only this until the unit is tapped, so it never has a state that cannot be relied on.
 std::string label_of(const json& unit) {
     const std::string name =
@@ -35,10 +52,12 @@ std::string label_of(const json& unit) {
     if (unit.at("heard") != true) {
         return name + (unit.at("heard") == false ? ": SILENT" : ": unknown");
     }
-    if (const json& last = unit.at("last_command"); !last.is_null() && last.at("receipt") == "failed") {
+    if (const json& wanted = wanted_of(unit); !wanted.is_null() && wanted.at("receipt") == "failed") {
         return name + ": FAILED";
     }
-    return unit.at("state").is_null() ? name : name + ": " + state_words(unit);
+    return unit.at("state").is_null()
+               ? name
+               : name + (may_be_outdated(unit) ? ": UNCONFIRMED, was " : ": ") + state_words(unit);
 }
 
 std::string remarks_on(const json& unit) {

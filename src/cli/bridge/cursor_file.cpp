@@ -27,12 +27,25 @@ std::optional<OwnCursor> parse_cursor(const std::string& text) {
     }
 }
 
+// A mistyped path must not cost another file its content.
+bool was_a_cursor(const fs::path& path, const std::string& text) {
+    constexpr std::string_view start = R"({"mesh":")";
+    const bool is_blank = text.find_first_not_of(std::string{'\0', '\xff'}) == std::string::npos;
+    return is_blank || exists(open_commands_path(path)) ||
+           (start.starts_with(text.substr(0, start.size())) && !nlohmann::json::accept(text));
+}
+
 }  // namespace
+
+fs::path open_commands_path(const fs::path& cursor) {
+    return cursor.string() + ".open";
+}
 
 CursorFile::CursorFile(fs::path path, BridgeDisk& disk) : path_(std::move(path)), disk_(disk) {
     if (exists(path_)) {
-        cursor_ = parse_cursor(read_small_file(path_));
-        if (!cursor_) {
+        const std::string text = read_small_file(path_);
+        cursor_ = parse_cursor(text);
+        if (!cursor_ && !was_a_cursor(path_, text)) {
             throw InputError(path_.string() + " is not a bridge's cursor");
         }
     } else if (!is_directory(disk.folder())) {

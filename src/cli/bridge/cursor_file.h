@@ -15,9 +15,12 @@ struct OwnCursor {
     bool operator==(const OwnCursor&) const = default;
 };
 
+[[nodiscard]] std::filesystem::path open_commands_path(const std::filesystem::path& cursor);
+
 class CursorFile {
 public:
-    CursorFile(std::filesystem::path path, BridgeDisk& disk);  // throws InputError if it holds anything else
+    // A damaged one counts as lost. Throws InputError for a file of any other kind.
+    CursorFile(std::filesystem::path path, BridgeDisk& disk);
 
     [[nodiscard]] const std::optional<OwnCursor>& cursor() const { return cursor_; }
     void save(const OwnCursor& cursor);  // an unchanged one costs no sync

@@ -23,6 +23,7 @@ constexpr std::uint32_t packet_bytes_max = 1U << 20U;  // the broker drops longe
 // The most that MQTT allows. Mosquitto lets new messages overtake those that it holds back beyond this
 // number, once some of them have expired, and counts each that it drops as too long against it for good.
 constexpr int in_flight_max = 65535;
+constexpr std::size_t backlog_window = 64;  // Mosquitto takes 20 in a round trip
 
 mosquitto* new_client(const MqttClient::Session& session, MqttClient* owner) {
     static const int started = mosquitto_lib_init();
@@ -162,8 +163,36 @@ void MqttClient::on_answer(int id, int reason) {
             if (request.mapped().done) {
                 request.mapped().done();
             }
+            work_off_backlogs();
         }
     });
+}
+
+void MqttClient::in_turn(Backlog backlog, Done work) {
+    backlogs_[backlog].push_back(std::move(work));
+    work_off_backlogs();
+}
+
+void MqttClient::work_off_backlogs() {
+    while (!backlogs_.empty() && requests_.size() < backlog_window) {
+        auto next = backlogs_.upper_bound(last_turn_);
+        next = next == backlogs_.end() ? backlogs_.begin() : next;
+        last_turn_ = next->first;
+        const Done work = std::move(next->second.front());
+        next->second.pop_front();
+        if (next->second.empty()) {
+            backlogs_.erase(next);
+        }
+        work();
+    }
+}
+
+std::size_t MqttClient::unanswered() const {
+    std::size_t count = requests_.size();
+    for (const auto& [backlog, waiting] : backlogs_) {
+        count += waiting.size();
+    }
+    return count;
 }
 
 void MqttClient::check(int result) const {

@@ -60,7 +60,12 @@ public:
     // Mosquitto sends whatever it has ready before it answers.
     void unsubscribe(const std::string& topic, Done done);
 
-    [[nodiscard]] std::size_t unanswered() const { return requests_.size(); }
+    // A broker takes only some messages in each round trip. So `work`, which publishes one, waits here until
+    // few are unanswered, and whatever is published at once never waits long. The backlogs take turns.
+    enum class Backlog : std::uint8_t { urgent_changes, changes, log };
+    void in_turn(Backlog backlog, Done work);
+
+    [[nodiscard]] std::size_t unanswered() const;  // with those that wait
 
 private:
     struct Request {
@@ -72,6 +77,7 @@ private:
     void connect(const Broker& broker);
     void await_answer(int result, const int& id, Request request);
     void on_answer(int id, int reason);
+    void work_off_backlogs();
     void check(int result) const;
     void check_reason(int reason, std::string_view what) const;
     void read(boost::asio::posix::stream_descriptor::wait_type readiness);
@@ -84,6 +90,8 @@ private:
     boost::asio::posix::stream_descriptor socket_;
     boost::asio::steady_timer timer_;
     std::map<int, Request> requests_;
+    std::map<Backlog, std::deque<Done>> backlogs_;  // none is empty
+    Backlog last_turn_{};
     std::deque<Done> events_;  // an exception must not pass through the library's callbacks
     bool writing_ = false;
 };

@@ -26,6 +26,10 @@ OpenCommands::OpenCommands(std::filesystem::path path, BridgeDisk& disk)
         } else if (record.contains("state") &&
                    record.value("ticket", nlohmann::json{}).is_number_unsigned()) {
             answers_[record.at("ticket")] = line;
+        } else if (record.contains("error") && !record.contains("ticket")) {
+            refusals_.push_back(line);
+        } else if (record.is_null() && !refusals_.empty()) {
+            refusals_.pop_front();
         }
     }
 }
@@ -46,6 +50,16 @@ void OpenCommands::close(Ticket ticket, const std::string& answer) {
     }
 }
 
+void OpenCommands::note_refusal(const std::string& answer) {
+    refusals_.push_back(answer);
+    append(answer);
+}
+
+void OpenCommands::close_oldest_refusal() {
+    refusals_.pop_front();
+    append("null");
+}
+
 void OpenCommands::sync() {
     if (!disk_.write([this] { bytes_ ? File{path_, O_WRONLY}.sync_content() : rewrite(); })) {
         bytes_.reset();
@@ -55,7 +69,7 @@ void OpenCommands::sync() {
 void OpenCommands::append(const std::string& line) {
     const std::optional<std::size_t> end = std::exchange(bytes_, std::nullopt);
     disk_.write([&] {
-        if (!end || ++lines_ > 2 * answers_.size() + spare_lines_max) {
+        if (!end || ++lines_ > 2 * (answers_.size() + refusals_.size()) + spare_lines_max) {
             return rewrite();
         }
         File{path_, O_WRONLY}.write_at(*end, line + '\n');
@@ -68,8 +82,11 @@ void OpenCommands::rewrite() {
     for (const auto& each : answers_) {
         text += each.second + '\n';
     }
+    for (const std::string& refusal : refusals_) {
+        text += refusal + '\n';
+    }
     write_private_file(path_, text);
-    lines_ = answers_.size();
+    lines_ = answers_.size() + refusals_.size();
     bytes_ = text.size();
 }
 

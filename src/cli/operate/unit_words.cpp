@@ -18,6 +18,19 @@ std::string ago(const json& age_s) {
                                 : fmt::format("{} min ago", seconds / minute);
 }
 
+// The command's own text comes last, so that it cannot pose as a remark.
+std::string fate_words(const json& command) {
+    // Only the unit itself can check a MAC.
+    const bool may_apply = command.at("verdict") == "applies" || command.at("verdict") == "unproven";
+    std::string fate = text_in(may_apply ? command.at("receipt") : command.at("verdict"));
+    fate = fate == "unknown" ? "outcome unknown" : fate;
+    if (!command.at("reason").is_null()) {
+        fate += " " + in_quotes(command.at("reason").get<std::string>());
+    }
+    return fmt::format("{}, {}: {}", command.at("index").dump(), fate,
+                       in_quotes(command.at("text").get<std::string>()));
+}
+
 }  // namespace
 
 std::string text_in(const json& value) {
@@ -32,21 +45,15 @@ std::string heard_words(const json& unit) {
     return (unit.at("heard") == false ? "SILENT" : "unknown") + (age.is_null() ? "" : ", last " + ago(age));
 }
 
-// The command's own text comes last, so that it cannot pose as a remark.
 std::string command_words(const json& unit) {
     const json& last = unit.at("last_command");
     if (last.is_null()) {
         return unit.at("last_command_known") == true ? "none" : "unknown";
     }
-    // Only the unit itself can check a MAC.
-    const bool may_apply = last.at("verdict") == "applies" || last.at("verdict") == "unproven";
-    std::string fate = text_in(may_apply ? last.at("receipt") : last.at("verdict"));
-    fate = fate == "unknown" ? "outcome unknown" : fate;
-    if (!last.at("reason").is_null()) {
-        fate += " " + in_quotes(last.at("reason").get<std::string>());
-    }
-    return fmt::format("{}, {}: {}", last.at("index").dump(), fate,
-                       in_quotes(last.at("text").get<std::string>()));
+    const json wanted = unit.value("wanted", json{});
+    const bool hides_trouble = !wanted.is_null() && wanted.at("index") != last.at("index") &&
+                               wanted.at("receipt") != "done" && wanted.at("receipt") != "unknown";
+    return hides_trouble ? fate_words(wanted) + "; then " + fate_words(last) : fate_words(last);
 }
 
 // The state is as old as the unit's last answer, unless this says otherwise.

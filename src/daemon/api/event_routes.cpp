@@ -17,7 +17,13 @@ namespace {
 
 constexpr std::chrono::milliseconds poll_gap{50};
 constexpr std::chrono::seconds usual_wait{30};   // on the node's clock
+constexpr std::chrono::seconds unsaved_wait{5};  // likewise, for a console to save what this unit cannot
+constexpr std::chrono::seconds retry_time{10};
 constexpr std::size_t events_at_once_max = 256;  // the same thread serves the radio
+
+HttpResponse error_about(EventId id, HttpStatus status, std::string_view code, std::string_view message) {
+    return {.status = status, .body = to_line({{"error", code}, {"message", message}, {"id", hex_name(id)}})};
+}
 
 }  // namespace
 
@@ -32,23 +38,42 @@ void EventRoutes::raise(const HttpRequest& request, const ExchangePointer& excha
         return;
     }
     host_.soon([this, sender, text = request.body](Node& node, Instant now) {
-        const std::optional<RaisedEvent> raised = node.raise_event(now, text);
+        std::optional<RaisedEvent> raised = take_refused(text);
+        raised = raised ? raised : node.raise_event(now, text);
         if (!raised) {
             sender->exchange->reply(
                 error_response(HttpStatus::too_many, "queue_full",
                                fmt::format("{} events wait at this unit already", waiting_events_max)));
             return;
         }
-        host_.once_saved(raised->write, [this, sender, id = raised->id](bool is_saved) {
-            if (is_saved) {
-                answer(sender, id);
-            } else {
-                sender->exchange->reply(error_response(
-                    HttpStatus::unavailable, "disk_failing",
-                    "this unit sends the event, but cannot save it, and a restart would lose it"));
-            }
+        host_.once_saved(raised->write, [this, sender, text, event = *raised](bool /*is_saved*/) {
+            answer_once_safe(sender, text, event, WallClock::now() + host_.pace().real(unsaved_wait));
         });
     });
+}
+
+// A refused event cannot be called back, so it stands for the post that repeats it.
+std::optional<RaisedEvent> EventRoutes::take_refused(const std::string& text) {
+    std::erase_if(refused_, [this](const auto& each) {
+        return WallClock::now() > each.second.at + retry_time &&
+               !host_.node().is_event_waiting(each.second.event.id);
+    });
+    const auto refused = refused_.extract(text);
+    return refused ? std::optional{refused.mapped().event} : std::nullopt;
+}
+
+void EventRoutes::answer_once_safe(const SenderPointer& sender, const std::string& text, RaisedEvent event,
+                                   WallTime until) {
+    if (host_.node().is_durable(event.write) || !host_.node().is_event_waiting(event.id)) {
+        answer(sender, event.id);
+    } else if (WallClock::now() < sender->waits_until.value_or(until)) {
+        sender->exchange->after(poll_gap, [=, this] { answer_once_safe(sender, text, event, until); });
+    } else {
+        refused_.emplace(text, Refused{event, WallClock::now()});
+        sender->exchange->reply(error_about(
+            event.id, HttpStatus::unavailable, "disk_failing",
+            "this unit sends the event, but cannot save it, and a restart would lose it; post it again"));
+    }
 }
 
 void EventRoutes::answer(const SenderPointer& sender, EventId id) {
@@ -59,8 +84,8 @@ void EventRoutes::answer(const SenderPointer& sender, EventId id) {
         sender->exchange->after(poll_gap, [this, sender, id] { answer(sender, id); });
     } else {
         sender->exchange->reply(
-            error_response(HttpStatus::timed_out, "timeout",
-                           "no console is known to have the event yet; this unit goes on sending it"));
+            error_about(id, HttpStatus::timed_out, "timeout",
+                        "no console is known to have the event yet; this unit goes on sending it"));
     }
 }
 
@@ -85,6 +110,7 @@ void EventRoutes::read(const HttpRequest& request, const ExchangePointer& exchan
                               {"name", text_or_null(node.roster().name_at(
                                            event.unit, event.heard_before.value_or(end_of_log)))},
                               {"text", printable(event.text)},
+                              {"saved", event.is_saved},
                               {"age_min_s", pace.real(event.age) / std::chrono::seconds{1}}});
         }
         exchange->reply({.content_type = json_lines_type, .body = std::move(lines)});

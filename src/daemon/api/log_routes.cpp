@@ -199,17 +199,21 @@ void LogRoutes::report(const HttpRequest& request, const std::string& entry, Out
         exchange->reply(std::move(*refusal));
         return;
     }
-    if (const std::optional<std::string> state = options.text("state")) {
-        set_state_(*state);  // first, so that the receipt carries it
+    const std::optional<std::string> state = options.text("state");
+    if (const std::optional<std::string> fault = state_fault({.text = state.value_or("")})) {
+        throw InputError(*fault);
     }
     const auto reporter = reporters_.add({exchange, name.index, outcome, reason});
     if (!reporter) {
         return;
     }
     exchange->after(report_patience, [reporter] { reporter->exchange->reply(report_not_saved()); });
-    host_.soon([this, reporter](Node& node, Instant now) {
+    host_.soon([this, reporter, state](Node& node, Instant now) {
         reporter->taken = node.report_outcome(now, reporter->index, reporter->outcome, reporter->reason);
         if (reporter->taken) {
+            if (state && reporter->taken->standing == reporter->outcome) {
+                set_state_(*state);  // before it is saved, so the receipt carries it
+            }
             answer_once_saved(*reporter);
         } else if (reporter->index >= node.first_index() && reporter->index <= host_.delivered() &&
                    std::holds_alternative<service::NotYet>(node.read(now, reporter->index))) {

@@ -17,6 +17,7 @@ namespace {
 
 constexpr std::chrono::milliseconds census_poll_gap{200};
 constexpr std::size_t rows_at_once_max = 32;  // the same thread serves the radio
+constexpr std::uint64_t reads_at_once_max = 128;
 constexpr const char* collection_start = R"({"type":"FeatureCollection","features":[)"
                                          "\n";
 
@@ -24,6 +25,8 @@ struct Row {
     NodeId id{};
     UnitStatus status;
     std::optional<Duration> command_age;
+    WantedCommands::Wanted wanted;
+    std::optional<Duration> wanted_age;
 };
 
 Document label_document(const UnitLabel& label) {
@@ -64,6 +67,9 @@ void add_status(Document& document, const Row& row) {
     document["last_command"] =
         status.last_command ? last_command_document(*status.last_command, row.command_age) : Document{};
     document["last_command_known"] = status.knows_last_command;
+    document["wanted"] =
+        row.wanted.command ? last_command_document(*row.wanted.command, row.wanted_age) : Document{};
+    document["wanted_known"] = row.wanted.is_known;
 }
 
 // RFC 7946. Map programs want flat properties, and the same ones in every feature.
@@ -77,13 +83,15 @@ Document feature_of(Document row) {
         feature["geometry"]["coordinates"] = Document::array({row["longitude"], row["latitude"]});
     }
     Document last = std::move(row["last_command"]);
-    for (const char* const moved : {"latitude", "longitude", "last_command"}) {
+    Document wanted = std::move(row["wanted"]);
+    for (const char* const moved : {"latitude", "longitude", "last_command", "wanted"}) {
         row.erase(moved);
     }
     row["zones"] = fmt::to_string(fmt::join(row["zones"].get<std::vector<std::string>>(), ";"));
     for (const char* const field :
          {"index", "console", "text", "age_max_s", "verdict", "receipt", "reason"}) {
         row[std::string{"last_command_"} + field] = std::move(last[field]);
+        row[std::string{"wanted_"} + field] = std::move(wanted[field]);
     }
     feature["properties"] = std::move(row);
     return feature;
@@ -138,7 +146,7 @@ void UnitRoutes::begin_after_census(const ReaderPointer& reader) {
     reader->units = reader->form == Form::labels ? host_.node().roster().units() : units_in(reader->filter);
     std::ranges::reverse(reader->units);
     reader->exchange->set_bounded_as(reader->form == Form::features ? geojson_type : json_lines_type);
-    host_.soon([this, reader](Node&, Instant now) { send_part(reader, now); });
+    host_.soon([this, reader](Node& node, Instant now) { send_part(reader, node, now); });
 }
 
 std::vector<NodeId> UnitRoutes::units_in(const EntryFilter& filter) const {
@@ -150,27 +158,32 @@ std::vector<NodeId> UnitRoutes::units_in(const EntryFilter& filter) const {
 }
 
 // A forged command must not pass for a unit's last true one, so proofs are checked first.
-void UnitRoutes::send_part(const ReaderPointer& reader, Instant now) {
+void UnitRoutes::send_part(const ReaderPointer& reader, Node& node, Instant now) {
     std::vector<Row> rows;
     std::vector<service::Delivery> entries;
-    for (; !reader->units.empty() && rows.size() < rows_at_once_max; reader->units.pop_back()) {
+    const auto read = [&](std::optional<LastCommand>& command, bool& is_known) -> std::optional<Duration> {
+        if (!command) {
+            return std::nullopt;
+        }
+        service::Reading reading = host_.read(now, command->entry.index);
+        if (auto* const delivery = std::get_if<service::Delivery>(&reading)) {
+            return entries.emplace_back(std::move(*delivery)).freshness.age_max;
+        }
+        command.reset();
+        is_known = false;
+        return std::nullopt;
+    };
+    const std::uint64_t reads_end = wanted_.entries_read() + reads_at_once_max;
+    for (; !reader->units.empty() && rows.size() < rows_at_once_max && wanted_.entries_read() < reads_end;
+         reader->units.pop_back()) {
         Row& row = rows.emplace_back(Row{reader->units.back()});
         if (reader->form != Form::labels) {
             row.status = host_.unit(now, row.id);
             on_status_(row.id, row.status);
+            row.wanted = wanted_.find(node, now, row.id, row.status);
         }
-        std::optional<LastCommand>& last = row.status.last_command;
-        if (!last) {
-            continue;
-        }
-        service::Reading reading = host_.read(now, last->entry.index);
-        if (auto* const delivery = std::get_if<service::Delivery>(&reading)) {
-            row.command_age = delivery->freshness.age_max;
-            entries.push_back(std::move(*delivery));
-        } else {
-            last.reset();
-            row.status.knows_last_command = false;
-        }
+        row.command_age = read(row.status.last_command, row.status.knows_last_command);
+        row.wanted_age = read(row.wanted.command, row.wanted.is_known);
     }
     host_.checker().check(std::move(entries), [this, reader, rows](std::vector<Entry> checked) mutable {
         auto next = checked.begin();
@@ -179,6 +192,12 @@ void UnitRoutes::send_part(const ReaderPointer& reader, Instant now) {
             documents.push_back(label_document(host_.node().roster().directory().label_of(row.id)));
             if (row.status.last_command) {
                 row.status.last_command->entry = std::move(*next++);
+            }
+            if (std::optional<LastCommand>& wanted = row.wanted.command) {
+                wanted->entry = std::move(*next++);
+                if (!wanted_.stands(row.id, wanted->entry)) {
+                    row.wanted = {.is_known = false};
+                }
             }
             if (reader->form != Form::labels) {
                 add_status(documents.back(), row);
@@ -203,7 +222,7 @@ void UnitRoutes::stream_part(const ReaderPointer& reader, std::string lines) {
         if (reader->units.empty()) {
             reader->exchange->end_stream();
         } else {
-            host_.soon([this, reader](Node&, Instant later) { send_part(reader, later); });
+            host_.soon([this, reader](Node& node, Instant later) { send_part(reader, node, later); });
         }
     });
 }

@@ -3,6 +3,7 @@
 #include "daemon/api/documents.h"
 #include "daemon/api/held_requests.h"
 #include "daemon/host/node_host.h"
+#include "daemon/host/wanted_commands.h"
 
 namespace emberline {
 
@@ -36,13 +37,14 @@ private:
     void set_state(const UnitState& state);  // throws InputError
     void read_table(const HttpRequest& request, const ExchangePointer& exchange, Form form);
     void begin_after_census(const ReaderPointer& reader);
-    void send_part(const ReaderPointer& reader, Instant now);
+    void send_part(const ReaderPointer& reader, Node& node, Instant now);
     [[nodiscard]] static std::string lines_of(Reader& reader, std::vector<Document> rows);
     void stream_part(const ReaderPointer& reader, std::string lines);
     [[nodiscard]] std::vector<NodeId> units_in(const EntryFilter& filter) const;
 
     NodeHost& host_;
     StatusHandler on_status_;
+    WantedCommands wanted_;
     UnitState state_;  // one program may report the battery, and another the state
     HeldRequests<Reader> readers_{unit_readers_max};
 };

@@ -14,6 +14,7 @@
 
 #include "bundle/api_certificate.h"
 #include "core/base/require.h"
+#include "daemon/client/far_clock.h"
 #include "daemon/host/submit_times.h"
 #include "daemon/http/connection.h"
 #include "daemon/http/exchange.h"
@@ -80,6 +81,7 @@ public:
         const HostPort peer = parse_url(url_);
         host_ = peer.host;
         certificate_ = node.certificate;
+        clock_ = node.clock;
         request_.method_string(request.method);
         request_.target(request.target);
         request_.set(http::field::host, to_string(peer));
@@ -155,6 +157,9 @@ private:
         }
         dated_ = WallClock::now();
         request_.target(std::string{request_.target()} + dated_query_());
+        if (const std::optional<BootReading> sent = clock_ ? clock_->at(dated_) : std::nullopt) {
+            request_.set(clock_header, clock_reading(*sent));
+        }
         http::async_write_header(connection_, serializer_.emplace(request_), then(&Call::write_body));
     }
 
@@ -178,6 +183,9 @@ private:
             const std::string_view type = parser_.get()[http::field::content_type];
             if (!type.starts_with(json_type) && !type.starts_with(json_lines_type)) {
                 return disown();
+            }
+            if (const auto reading = clock_ ? parse_reading(parser_.get()[clock_header]) : std::nullopt) {
+                clock_->hear(*reading, WallClock::now());
             }
         }
         reply_.body.append(piece_.data(), piece_.size() - parser_.get().body().size);
@@ -241,6 +249,7 @@ private:
     std::optional<http::request_serializer<http::string_body>> serializer_;
     std::function<std::string()> dated_query_;
     WallTime dated_;
+    std::shared_ptr<FarClock> clock_;
     boost::beast::flat_buffer input_;
     http::response_parser<http::buffer_body> parser_;
     std::array<char, read_bytes> piece_{};

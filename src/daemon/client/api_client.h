@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -13,10 +14,14 @@ class io_context;
 
 namespace emberline {
 
+class FarClock;
+
 struct NodeAddress {
     std::string url;  // http://HOST:PORT or https://HOST:PORT. Another machine is reached by TLS either way
     std::string token;
     std::string certificate;  // the authorities to trust, as PEM. Empty: the system's
+    // With it, a dated request says when it was sent, so that a stall on its way counts as its wait.
+    std::shared_ptr<FarClock> clock;
 };
 
 struct ApiRequest {

@@ -4,40 +4,10 @@
 #include <nlohmann/json.hpp>
 
 #include "core/base/short_text.h"
+#include "daemon/host/command_words.h"
 
 namespace emberline {
 namespace {
-
-// web/kinds.js has the same rule, for the page's buttons and rows. test_board.py holds the two equal.
-enum class Family : std::uint8_t { none, barrier, alarm, passive, other };
-
-Family family_of_kind(std::string_view kind) {
-    if (kind == "gate" || kind == "barrier" || kind == "door") {
-        return Family::barrier;
-    }
-    if (kind == "siren" || kind == "horn") {
-        return Family::alarm;
-    }
-    if (kind == "relay" || kind == "sensor" || kind == "console") {
-        return Family::passive;
-    }
-    return kind.empty() ? Family::none : Family::other;
-}
-
-Family family_of_action(std::string_view action) {
-    if (action == "open" || action == "close") {
-        return Family::barrier;
-    }
-    return action == "sound" || action == "stop" ? Family::alarm : Family::none;
-}
-
-std::vector<std::string> words_in(const Bytes& payload, const char* separators) {
-    std::vector<std::string> words;
-    const std::string text = boost::to_lower_copy(std::string{payload.begin(), payload.end()});
-    boost::split(words, text, boost::is_any_of(separators));
-    std::erase(words, "");
-    return words;
-}
 
 // In JSON an action is a whole value, and no word of a note.
 std::vector<std::string> possible_actions_in(const Bytes& payload) {
@@ -61,27 +31,9 @@ bool also_speaks_to_others(const Bytes& payload, Family meant) {
     });
 }
 
-bool is_usual_topic(std::string_view word) {
-    const Family family = family_of_kind(word);
-    return family != Family::passive && family != Family::other;
-}
-
-// The command's first word, or its second after a kind.
-std::string action_in(const Bytes& payload) {
-    if (const auto object = nlohmann::json::parse(payload, nullptr, false); object.is_object()) {
-        const nlohmann::json topic = object.value("topic", nlohmann::json{});
-        const nlohmann::json action = object.value("action", nlohmann::json{});
-        const bool is_usual =
-            topic.is_null() || (topic.is_string() && is_usual_topic(plain_name(topic.get<std::string>())));
-        return is_usual && action.is_string() ? plain_name(action.get<std::string>()) : "";
-    }
-    std::vector<std::string> words = words_in(payload, " \t\r\n:.,;!");
-    words.resize(2);
-    return is_usual_topic(words[0]) ? words[1] : words[0];
-}
-
 }  // namespace
 
+// web/kinds.js has the same rule, for the page's buttons. test_board.py holds the two equal.
 void mark_bystanders(const Submission& submission, const RosterLog& roster, CommandUpdate& progress) {
     const std::string action =
         submission.zone.empty() && !submission.named_units ? "" : action_in(submission.payload);

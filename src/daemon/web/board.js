@@ -201,6 +201,7 @@ async function send(text, slip) {
   const answer = sendNew(new URLSearchParams({ targets }), text);
   [mine.sent] = crewRows();
   holdBack(mine, text);
+  const typed = byId("other-text").value;
   byId("other").reset();
   redraw();
   const refusal = await answer;
@@ -209,6 +210,7 @@ async function send(text, slip) {
       choose(mine);
     }
     show("chosen-problem", `Not sent: ${refusal}`);
+    byId("other-text").value = byId("other-text").value || typed;
   }
   redraw();
 }

@@ -1,7 +1,7 @@
 // How a unit stands, in a word and a tone. Only one that is heard, and has done what is wanted, is good.
 
 import { actionIn, actionsOf, actionsWith, hasPosition, positionOf, takes } from "./kinds.js";
-import { ageNow, wantedOf } from "./units.js";
+import { ageNow, isFromElsewhere, wantedOf } from "./units.js";
 
 const BATTERY_LOW_PERCENT = 20;
 const REPORT_DUE_S = 15; // times the radio's slow-down
@@ -30,15 +30,19 @@ export function conditionOf(unit, isCurrent, slowdown = 1) {
   const action = wanted && actionIn(wanted.text);
   const position = positionOf(unit);
   const isOpposite = position !== action && takes(actionsWith(action), position);
-  const isOpen = wanted?.receipt && wanted.receipt !== "done";
+  // Receipts go to the sender. Others learn of a unit's last one from the next census, and of no earlier one.
+  const isUntold = ["unknown", "delivered"].includes(wanted?.receipt) && isFromElsewhere(wanted);
+  const awaitsCensus = isUntold && (unit.state_age_s ?? Infinity) > (wanted.age_max_s ?? Infinity) - REPORT_DUE_S * slowdown;
+  const isOpen = wanted && wanted.receipt !== "done" && !(isUntold && wanted.index !== unit.last_command?.index);
   const cases = [
     [unit.heard === false, SILENT],
     [wanted?.receipt === "failed", FAILED],
     [wanted?.receipt === "disputed", DISPUTED],
     [isOpen && ageNow(unit, wanted.age_max_s ?? Infinity) < REPORT_DUE_S * slowdown, MOVING],
+    [awaitsCensus, isLow(unit) ? LOW : UNCHECKED],
     [isOpen, AWAITED],
     [isOpposite, ASTRAY],
-    [wanted && !wanted.receipt && position !== action, UNTOLD], // an earlier command, whose receipt is elsewhere
+    [isUntold && position !== action, UNTOLD],
     [position === "unknown" && hasPosition(unit), LOST],
     [isLow(unit), LOW],
     [actionsOf(unit) && wanted === undefined, IN_DOUBT],

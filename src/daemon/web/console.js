@@ -11,7 +11,7 @@ import { crewRows, outcomeOf } from "./outcome.js";
 import { Refusal, byId, call, element, show } from "./page.js";
 import { forgetRoster, loadRoster } from "./roster.js";
 import { onClickInList, refreshSent } from "./sent.js";
-import { allUnits, forgetEarlierCommands, isTableFresh, refreshUnits, tableFailure, tableLabels } from "./units.js";
+import { allUnits, isTableFresh, refreshUnits, tableFailure, tableLabels } from "./units.js";
 
 const POLL_MS = 400;
 const FIRST_POLL_MS = 100;
@@ -123,7 +123,6 @@ async function refresh() {
     }
   } catch (error) {
     forgetRoster(); // the node may come back with another
-    forgetEarlierCommands();
     if (error.status === 401) {
       sessionStorage.removeItem("token");
       show("sign-in-problem", "That is not this node's token.");

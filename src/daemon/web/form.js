@@ -64,6 +64,9 @@ function commandInForm() {
 export async function send(event) {
   event.preventDefault();
   const { query, text, typed } = commandInForm();
+  if (!text) { // as after the first half of a double tap
+    return;
+  }
   if (!text.trim()) {
     show("send-answer", "Not sent: the command is only spaces.");
     return;

@@ -1,10 +1,10 @@
 // What has come of a command, in the five words that a crew needs, or "unknown".
 
-import { countOf } from "./kinds.js";
-import { element, factsOf, timeOfDay } from "./page.js";
+import { actionIn, countOf, hasPosition } from "./kinds.js";
+import { element, factsOf } from "./page.js";
 import { addressOf, nameOf } from "./roster.js";
 import { allRows, isInFlight, keepRows } from "./rows.js";
-import { UNDER_WAY, isForTheMesh, retryButton } from "./sent.js";
+import { UNDER_WAY, isForTheMesh, retryButton, timeOf } from "./sent.js";
 import { unitWith } from "./units.js";
 
 const NAMES_SHOWN = 3;
@@ -12,7 +12,7 @@ const TONES = { sending: "wait", sent: "wait", done: "good", failed: "bad", "not
 const NOT_SENT = {
   expired: "It could not go out in time, and will not.",
   cancelled: "An urgent command called it off.",
-  unsent: "This console will not send it.",
+  unsent: "The console restarted, or got it too late, and will not send it.",
 };
 
 function namesOf(receipts) {
@@ -22,7 +22,11 @@ function namesOf(receipts) {
 
 function outcomeOfAccepted({ command, isLost }) {
   const unitOf = ({ target }) => unitWith(target) || { kind: "?" };
-  const acting = command.receipts.filter((each) => !each.stands_by);
+  const awaited = command.receipts.filter((each) => !each.stands_by);
+  // A zone's "stop" is for its sirens, and for those gates that report on it.
+  const takers = awaited.filter((each) => !command.zone || actionIn(command.text) !== "stop"
+    || !hasPosition(unitOf(each)) || !["unknown", "delivered"].includes(each.state));
+  const acting = takers.some((each) => !hasPosition(unitOf(each))) ? takers : awaited;
   const having = (state) => acting.filter((receipt) => receipt.state === state);
   const words = [
     acting.length > 1 || command.zone ? `${having("done").length} of ${countOf(acting.map(unitOf))} done.` : "",
@@ -79,7 +83,7 @@ export function drawOutcome(row, answers) {
   const mayRetry = word === "unknown" && press && (!command || (row.isLost && command.state !== "accepted"));
   return element("li", "",
     element("div", "what", element("bdi", "payload", (command || press).text), " ",
-      element("span", "facts", ...factsOf([...address, timeOfDay(command?.time || press?.time)]))),
+      element("span", "facts", ...factsOf([...address, timeOf(row)]))),
     element("span", `state ${word === "sent" && command.receipts.length === 0 ? "plain" : TONES[word]}`, word),
     element("div", "detail", why, row.refusal ? ` The last try was refused: ${row.refusal}` : ""),
     element("div", "reason", mayRetry ? retryButton(press) : "", isUnseenLoss(row, word) && answers ? seen : ""));

@@ -65,9 +65,12 @@ function reasonFor({ command, obstacle, isLost }, pause) {
 // Orders and lists of cancelled keys begin with this mark, and are no text.
 export const isForTheMesh = (command) => atob(command.payload_base64).startsWith("\xff\x00order\xe7");
 
-function factsOfCommand(command) {
+// A console that has lost the first try knows only the retry's time.
+export const timeOf = ({ command, press }) => timeOfDay((command?.repeat && press?.time) || command?.time || press?.time);
+
+function factsOfCommand({ command, press }) {
   return [
-    timeOfDay(command.time),
+    timeOf({ command, press }),
     command.repeat && "by an earlier try",
     isForTheMesh(command) && "for the mesh itself",
     ...addressOf(command, command.receipts.map((receipt) => receipt.target)),
@@ -101,7 +104,7 @@ function drawRow(row) {
   return element("li", "",
     element("div", "payload", command && isForTheMesh(command) ? "" : (command || press).text),
     element("span", `state ${tone}`, word),
-    element("div", "facts", ...factsOf(command ? factsOfCommand(command) : factsOfPress(press))),
+    element("div", "facts", ...factsOf(command ? factsOfCommand(row) : factsOfPress(press))),
     element("div", "detail", hasNoFate(row) ? "" : command.summary),
     element("div", "reason", ...(hasNoFate(row) ? doubtAbout(row) : [reasonFor(row, presentPause)])));
 }

@@ -54,6 +54,7 @@ public:
     void forget_reports() { table_.forget_reports(); }
     // All but its last command.
     [[nodiscard]] UnitStatus status_of(NodeId unit, Stamp mesh_time) const;
+    [[nodiscard]] const auto& neighbours() const { return tally_.senders(); }  // of the last minutes
     [[nodiscard]] LinkSurvey links(Stamp mesh_time) const;
 
 private:

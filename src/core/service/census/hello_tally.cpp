@@ -18,9 +18,10 @@ std::uint8_t rounded(float count) {
 
 }  // namespace
 
-void HelloTally::count_heard(NodeId sender) {
+void HelloTally::count_heard(NodeId sender, BootId boot) {
     if (heard_.size() < senders_max || heard_.contains(sender)) {
         ++heard_[sender];
+        boots_[sender] = boot;
     }
 }
 
@@ -31,6 +32,7 @@ void HelloTally::fade(Instant now) {
             count *= fade_factor;
         }
         std::erase_if(heard_, [](const auto& one) { return one.second < count_min; });
+        std::erase_if(boots_, [this](const auto& one) { return !heard_.contains(one.first); });
     }
 }
 

@@ -23,13 +23,15 @@ class HelloTally {
 public:
     void count_said() { ++said_; }
     void take_back_said() { said_ = std::max(said_ - 1, 0.0F); }
-    void count_heard(NodeId sender);
+    void count_heard(NodeId sender, BootId boot = {});
     void fade(Instant now);
     [[nodiscard]] HelloCounts counts() const;
+    [[nodiscard]] const std::map<NodeId, BootId>& senders() const { return boots_; }
 
 private:
     float said_ = 0;
     std::map<NodeId, float> heard_;
+    std::map<NodeId, BootId> boots_;  // of the same senders
     std::optional<Instant> faded_at_;
 };
 

@@ -22,6 +22,7 @@ enum class EventCursor : std::uint64_t {};
 struct HeardEvent : UnitEvent {
     EventCursor cursor{};
     std::optional<LogIndex> heard_before;  // the log's next index then; release 3.0.0 did not save it
+    bool is_saved = false;                 // at this console
 };
 
 // An event at one node, which goes on counting its age.

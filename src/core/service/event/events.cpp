@@ -13,6 +13,7 @@ using namespace std::chrono_literals;
 // One quick repeat mends a loss. The later ones are rare, since a backlog of bulletins may be the cause.
 constexpr std::array<Duration, 4> repeat_gaps{2s, 8s, 20s, 40s};
 constexpr std::size_t tries_at_nearest = 2;
+constexpr std::size_t tries_before_overtaking = 3;
 constexpr Duration look_gap = 1s;  // for a way to a console, or a console's key
 constexpr Duration disk_gap = 50ms;
 
@@ -33,8 +34,10 @@ constexpr Duration wait_per_event_min = 200ms;
 constexpr Duration wait_per_event_max = 1500ms;
 constexpr Stamp bulletin_life = 2min / stamp_tick;
 constexpr Duration retiring_gap = 5s;
-constexpr Duration spreading_time = 110s;  // on this node's own clock, since mesh time can step
+constexpr Duration spreading_time = 110s;  // of this node's running, since mesh time can step
 constexpr Duration retelling_wait = 10s;   // in which a bulletin that still stands comes
+constexpr Duration saving_patience = 20s;
+constexpr Duration plea_gap = 60s;
 // The pace allows about 160 in a bulletin's life.
 constexpr std::size_t bulletins_max = 512;
 
@@ -47,7 +50,8 @@ Events::Events(Host host, const Records& records, Seed seed, Instant now)
       heard_(heard_events_prefix, records, host_.writes, now),
       unread_(records, host_.writes),
       air_paid_until_(now - air_burst),
-      wait_per_event_(random_.between(wait_per_event_min, wait_per_event_max)) {
+      wait_per_event_(random_.between(wait_per_event_min, wait_per_event_max)),
+      awake_at_(now) {
     // A power cut may have ended their bulletins.
     const Instant due = now + random_.between(retelling_wait, 2 * retelling_wait);
     for (SavedEvents::Item& item : heard_.items() | std::views::values) {
@@ -63,56 +67,112 @@ std::optional<RaisedEvent> Events::raise(Instant now, const std::string& text) {
     }
     const EventId id{random_.below(std::uint64_t{1} << event_id_bits)};
     const RaisedEvent raised{id, own_.add(now, {host_.config.id, id, text}).write};
+    if (host_.config.role == Role::console) {
+        keep(now, {host_.config.id, id, text});
+    }
     on_timer(now);
     return raised;
 }
 
+// A console is its own first console, unless its card fails or stalls.
+bool Events::needs_another(const SavedEvents::Item& own) {
+    if (host_.config.role != Role::console) {
+        return true;
+    }
+    const auto heard = heard_.find(own.event);
+    return heard != heard_.items().end() && !host_.writes.is_durable(heard->second.write) &&
+           (host_.writes.is_failing() || own.tries > 0);
+}
+
+// False if no way is known.
+bool Events::send(Instant now, const SavedEvents::Item& item) const {
+    const std::vector<NodeId> consoles = host_.consoles();
+    if (consoles.empty()) {
+        return false;
+    }
+    const NodeId console = consoles[item.tries < tries_at_nearest ? 0 : (item.tries - 1) % consoles.size()];
+    const std::optional<PairKey> key = host_.trust.key_with(console, end_of_log);
+    return !key || host_.unicast(now, console, seal_event(*key, item.at(now), host_.tip()));
+}
+
 void Events::send_due(Instant now) {
-    for (SavedEvents::Item& item :
-         own_.items() | std::views::values | std::views::take(events_under_way_max)) {
+    const auto all = own_.items() | std::views::values;
+    for (SavedEvents::Item& item : all | std::views::take(events_under_way_max)) {
         if (item.due > now) {
             continue;
         }
-        bool is_sent = host_.config.role == Role::console;
-        if (is_sent) {
-            take(now, item.at(now));
-        } else if (const std::vector<NodeId> consoles = host_.consoles(); !consoles.empty()) {
-            const NodeId console =
-                consoles[item.tries < tries_at_nearest ? 0 : (item.tries - 1) % consoles.size()];
-            const std::optional<PairKey> key = host_.trust.key_with(console, end_of_log);
-            is_sent = !key || host_.unicast(now, console, seal_event(*key, item.at(now), host_.tip()));
+        // A console that cannot save answers none, and should show the later ones all the same.
+        auto later = all | std::views::drop(events_under_way_max);
+        if (const auto untried = std::ranges::find(later, 0, &SavedEvents::Item::tries);
+            item.tries >= tries_before_overtaking && untried != later.end() && send(now, *untried)) {
+            (*untried).tries = 1;
         }
+        const bool is_console = host_.config.role == Role::console;
+        if (is_console) {
+            take(now, item.at(now));
+        }
+        const bool is_sent = (needs_another(item) && send(now, item)) || is_console;
         const Duration gap =
             is_sent ? repeat_gaps.at(std::min(item.tries++, repeat_gaps.size() - 1)) : look_gap;
         item.due = now + random_.between(gap * 3 / 4, gap * 5 / 4);
     }
 }
 
-void Events::appeal(Instant now) {
+// Each appeal is for the next console. No way leads to an outsider, so its first waits only for the first
+// try.
+void Events::appeal_if_due(Instant now) {
+    if (!appeal_due_ || !needs_another(own_.items().begin()->second)) {
+        appeal_due_.reset();
+        return;
+    }
+    const auto last_appeal = [this](NodeId console) {
+        return appealed_.contains(console) ? appealed_.at(console) : Instant::min();
+    };
+    std::vector<NodeId> consoles;
+    for (const auto& [console, boot] : host_.outsiders()) {
+        consoles.push_back(console);
+        if (std::exchange(outsiders_[console], boot) != boot) {
+            appealed_.erase(console);  // a new boot may take long to fetch an old notice
+        }
+    }
+    const bool is_hurried = own_.items().begin()->second.tries != 1 &&
+                            std::ranges::count(consoles, Instant::min(), last_appeal) > 0;
+    if (!is_hurried && now < *appeal_due_) {
+        return;
+    }
+    appeal_due_.reset();
+    std::ranges::copy(host_.admitted(), std::back_inserter(consoles));
+    // While bulletins wait for the air, the answer may well be among them.
+    if (!consoles.empty() && air_paid_until_ <= now) {
+        appeal(now, std::ranges::min(consoles, {}, last_appeal), is_hurried);
+    }
+}
+
+void Events::appeal(Instant now, NodeId console, bool is_hurried) {
     const Stamp mesh_time = host_.mesh_time(now);
     const Stamp late = mesh_time % appeal_period;
     const NoticeKey name{Topic::event, no_node, static_cast<std::uint64_t>(mesh_time - late)};
-    std::vector<NodeId> consoles = host_.applicants();
-    std::ranges::copy(host_.admitted(), std::back_inserter(consoles));
-    // While bulletins wait for the air, the answer may well be among them.
-    if (consoles.empty() || bulletins_.contains(name) || air_paid_until_ > now) {
+    // The earliest has spread farthest, so it wins, but not over a hurried one.
+    const auto version = static_cast<std::uint64_t>((is_hurried ? 2 : 1) * appeal_period - late);
+    if (const auto rival = host_.gossip.notices().find(name);
+        rival != host_.gossip.notices().end() && rival->second.version >= version) {
         return;
     }
-    if (const auto key = host_.trust.key_with(consoles[appeals_++ % consoles.size()], end_of_log)) {
+    appealed_[console] = now;
+    if (const auto key = host_.trust.key_with(console, end_of_log)) {
         std::vector<TargetReceipt> sealed;
         for (const SavedEvents::Item& item :
              own_.items() | std::views::values | std::views::take(events_under_way_max)) {
             sealed.push_back(seal_event(*key, item.at(now), 0));
         }
-        // The earliest has spread farthest, so it wins.
-        hear_appeal(now, {name, static_cast<std::uint64_t>(appeal_period - late), write_appeal(sealed)});
+        hear_appeal(now, {name, version, write_appeal(sealed)});
     }
 }
 
 void Events::hear(Instant now, const TargetReceipt& sealed) {
     const NodeId unit{sealed.place};
     const std::optional<PairKey> key =
-        host_.config.role == Role::console ? host_.trust.pair_key(unit) : std::nullopt;
+        host_.config.role == Role::console ? host_.trust.last_known_pair_key(unit) : std::nullopt;
     if (const std::optional<UnitEvent> event = key ? open_event(*key, sealed) : std::nullopt) {
         take(now, *event);
         plan(now);
@@ -122,8 +182,9 @@ void Events::hear(Instant now, const TargetReceipt& sealed) {
 // A unit that repeats one after its bulletin has gone has missed that.
 void Events::take(Instant now, const UnitEvent& event) {
     SavedEvents::Item& item = keep(now, event);
-    if (!item.bulletin && !is_due(now, item.due)) {
-        item.due = now;
+    if (!item.bulletin) {
+        item.due = earliest({item.due, now});
+        item.is_awaited = true;
     }
 }
 
@@ -153,7 +214,13 @@ SavedEvents::Item& Events::keep(Instant now, const UnitEvent& event) {
 }
 
 void Events::hear(Instant now, const Notice& notice) {
-    notice.key.author == no_node ? hear_appeal(now, notice) : hear_bulletin(now, notice);
+    if (notice.key.author == no_node) {
+        hear_appeal(now, notice);
+    } else if (!notice.body.empty()) {
+        hear_bulletin(now, notice);
+    } else if (pass_on(now, notice)) {  // a plea
+        plan(now);
+    }
 }
 
 bool Events::pass_on(Instant now, const Notice& notice) {
@@ -183,9 +250,7 @@ void Events::hear_bulletin(Instant now, const Notice& bulletin) {
     if (events.empty() || !pass_on(now, bulletin)) {
         return;
     }
-    air_paid_until_ =
-        std::max(air_paid_until_, now - air_burst) + std::ssize(bulletin.body) * air_time_per_byte;
-    lot_ = air_paid_until_ > now ? random_.between({}, lot_max) : Duration{};
+    pay_for_bulletins(now);
 
     const bool is_console = host_.config.role == Role::console;
     const bool matters = is_console || std::ranges::count(events, host_.config.id, &UnitEvent::unit) > 0;
@@ -195,7 +260,49 @@ void Events::hear_bulletin(Instant now, const Notice& bulletin) {
     } else if (is_console) {
         unread_.add(bulletin);
     }
+    if (is_console && host_.writes.is_durable(std::exchange(bulletins_write_, host_.writes.newest()))) {
+        plea_due_ = now + saving_patience;
+    }
     plan(now);
+}
+
+// Each is paid from its own time, since a node that boots hears the last two minutes' at once.
+void Events::pay_for_bulletins(Instant now) {
+    std::multimap<Stamp, Duration> costs;
+    for (const auto& [key, at] : bulletins_) {
+        const auto notice = host_.gossip.notices().find(key);
+        if (key.author != no_node && notice != host_.gossip.notices().end()) {
+            costs.emplace(at, std::ssize(notice->second.body) * air_time_per_byte);
+        }
+    }
+    const Stamp mesh_time = host_.mesh_time(now);
+    air_paid_until_ = Instant::min();
+    for (const auto& [at, cost] : costs) {
+        air_paid_until_ = std::max(air_paid_until_, now - (mesh_time - at) * stamp_tick - air_burst) + cost;
+    }
+    lot_ = air_paid_until_ > now ? random_.between({}, lot_max) : Duration{};
+}
+
+void Events::plead_if_due(Instant now) {
+    if (host_.writes.is_durable(bulletins_write_)) {
+        plea_due_.reset();
+    } else if (is_due(now, plea_due_)) {
+        plea_due_ = now + plea_gap;
+        post(now, {});
+    }
+}
+
+void Events::post(Instant now, Bytes body) {
+    const NoticeKey key{Topic::event, host_.config.id, static_cast<std::uint64_t>(host_.mesh_time(now))};
+    if (!bulletins_.contains(key)) {
+        hear(now, Notice{key, 0, std::move(body)});
+    }
+}
+
+// It leaves out the time for which the machine was suspended. While a bulletin stands, no timer is further
+// off.
+Duration Events::running_time(Instant now) {
+    return running_time_ += std::min(now - std::exchange(awake_at_, now), retiring_gap + look_gap);
 }
 
 void Events::read(Instant now, const Notice& proven) {
@@ -203,12 +310,13 @@ void Events::read(Instant now, const Notice& proven) {
         if (const auto own = own_.find(event); own != own_.items().end()) {
             own_.erase(own);
             appeal_due_.reset();
-            appeals_ = own_.items().empty() ? 0 : appeals_;
+            std::erase_if(appealed_, [this](const auto&) { return own_.items().empty(); });
         }
         if (host_.config.role == Role::console) {
             SavedEvents::Item& item = keep(now, event);
             item.due.reset();
-            item.told = item.bulletin ? item.told : now;
+            item.is_awaited = item.is_owed = false;
+            item.told = item.bulletin ? item.told : running_time(now);
             item.bulletin = proven.key;
         }
     }
@@ -219,20 +327,22 @@ void Events::post_bulletin(Instant now) {
     constexpr std::size_t rest_bytes_max = signature_bytes + 2;
     std::vector<UnitEvent> events;
     BitWriter list;
+    std::vector<const SavedEvents::Item*> due;
     for (const SavedEvents::Item& item : heard_.items() | std::views::values) {
         if (is_due(now, item.due) && host_.writes.is_durable(item.write)) {
-            write_event(list, item.at(now));
-            if (list.bytes().size() + rest_bytes_max > bulletin_bytes_max) {
-                break;
-            }
-            events.push_back(item.at(now));
+            due.push_back(&item);
         }
     }
-    if (!events.empty() && host_.trust.standing_at(end_of_log) == Standing::holder) {
-        const NoticeKey key{Topic::event, host_.config.id, static_cast<std::uint64_t>(host_.mesh_time(now))};
-        if (!bulletins_.contains(key)) {
-            hear(now, Notice{key, 0, sign_bulletin(host_.config.credentials.signing.value(), events)});
+    std::ranges::stable_partition(due, &SavedEvents::Item::is_awaited);
+    for (const SavedEvents::Item* item : due) {
+        write_event(list, item->at(now));
+        if (list.bytes().size() + rest_bytes_max > bulletin_bytes_max) {
+            break;
         }
+        events.push_back(item->at(now));
+    }
+    if (!events.empty() && host_.trust.standing_at(end_of_log) == Standing::holder) {
+        post(now, sign_bulletin(host_.config.credentials.signing.value(), events));
     }
 }
 
@@ -245,14 +355,26 @@ void Events::retire_bulletins(Instant now) {
         }
         return is_old;
     });
+    const bool has_plea = std::ranges::any_of(host_.gossip.notices(), [](const auto& notice) {
+        return notice.first.topic == Topic::event && notice.second.body.empty();
+    });
     for (auto& [number, item] : heard_.items()) {
+        if (!has_plea && std::exchange(item.is_owed, false)) {
+            item.due = now;
+        }
         if (!item.bulletin || bulletins_.contains(*item.bulletin)) {
             continue;
         }
         item.bulletin.reset();
-        if (!item.is_spread && now < item.told + spreading_time) {
+        if (item.is_spread) {
+            continue;
+        }
+        if (running_time(now) < item.told + spreading_time) {
             item.due = now;
-        } else if (!std::exchange(item.is_spread, true)) {
+        } else if (has_plea) {
+            item.is_owed = true;
+        } else {
+            item.is_spread = true;
             heard_.save(number, item);
         }
     }
@@ -267,13 +389,8 @@ void Events::on_timer(Instant now) {
     }
     retire_bulletins(now);
     send_due(now);
-    // No way leads to a console that is not admitted, so an appeal to one waits only for the first try.
-    const bool is_hurried = appeal_due_ && appeals_ == 0 && !own_.items().empty() &&
-                            own_.items().begin()->second.tries != 1 && !host_.applicants().empty();
-    if (is_due(now, appeal_due_) || is_hurried) {
-        appeal_due_.reset();
-        appeal(now);
-    }
+    appeal_if_due(now);
+    plead_if_due(now);
     if (is_due(now, bulletin_turn())) {
         post_bulletin(now);
     }
@@ -282,6 +399,7 @@ void Events::on_timer(Instant now) {
 
 // All nodes retire a bulletin in the same slot, or their digests would differ.
 void Events::plan(Instant now) {
+    std::ignore = running_time(now);
     deadline_ = unread_.empty() ? std::nullopt : earliest({if_after(now, deadline_), now + look_gap});
     if (!bulletins_.empty()) {
         const Stamp left =
@@ -293,10 +411,10 @@ void Events::plan(Instant now) {
          own_.items() | std::views::values | std::views::take(events_under_way_max)) {
         deadline_ = earliest({deadline_, item.due.value_or(now + disk_gap)});
     }
-    if (!appeal_due_ && !own_.items().empty() && host_.config.role != Role::console) {
+    if (!appeal_due_ && !own_.items().empty() && needs_another(own_.items().begin()->second)) {
         appeal_due_ = now + random_.between(appeal_gap_min, appeal_gap_max);
     }
-    deadline_ = earliest({deadline_, appeal_due_});
+    deadline_ = earliest({deadline_, appeal_due_, plea_due_});
     if (const std::optional<Instant> turn = bulletin_turn()) {
         deadline_ = earliest({deadline_, std::max(*turn, now + disk_gap)});
     }
@@ -310,7 +428,8 @@ std::vector<HeardEvent> Events::heard(Instant now, std::optional<EventCursor> af
     std::vector<HeardEvent> events;
     for (auto item = heard_.items().rbegin(); item != heard_.items().rend() && item->second.cursor != after;
          ++item) {
-        events.push_back({item->second.at(now), item->second.cursor, item->second.heard_before});
+        events.push_back({item->second.at(now), item->second.cursor, item->second.heard_before,
+                          host_.writes.is_durable(item->second.write)});
     }
     std::ranges::reverse(events);
     return events;

@@ -12,7 +12,8 @@ namespace emberline {
 // console keeps all that it hears, and puts those that came to it in bulletins.
 //
 // Unicast needs a way that is known and right. So a unit that stays unanswered also floods an appeal, which
-// gets wherever a command does.
+// gets wherever a command does. A console that cannot save what it hears floods a plea each minute, and the
+// others tell it all again once those end.
 class Events {
 public:
     struct Host {
@@ -22,9 +23,10 @@ public:
         GossipStore& gossip;
         std::function<Stamp(Instant)> mesh_time;
         std::function<LogIndex()> tip;
-        std::function<std::vector<NodeId>()> consoles;    // to which a way is known, nearest first
-        std::function<std::vector<NodeId>()> admitted;    // all the consoles of the view
-        std::function<std::vector<NodeId>()> applicants;  // consoles that ask to be admitted
+        std::function<std::vector<NodeId>()> consoles;  // to which a way is known, nearest first
+        std::function<std::vector<NodeId>()> admitted;  // all the consoles of the view
+        // Other consoles: those that ask for admission, and neighbours, with their boots.
+        std::function<std::map<NodeId, BootId>()> outsiders;
         std::function<bool(Instant, NodeId console, const TargetReceipt&)> unicast;
     };
 
@@ -43,10 +45,17 @@ public:
 
 private:
     void send_due(Instant now);
-    void appeal(Instant now);
+    [[nodiscard]] bool send(Instant now, const SavedEvents::Item& item) const;
+    [[nodiscard]] bool needs_another(const SavedEvents::Item& own);
+    void appeal_if_due(Instant now);
+    void appeal(Instant now, NodeId console, bool is_hurried);
     [[nodiscard]] bool pass_on(Instant now, const Notice& notice);
     void hear_appeal(Instant now, const Notice& appeal);
     void hear_bulletin(Instant now, const Notice& bulletin);
+    void pay_for_bulletins(Instant now);
+    void plead_if_due(Instant now);
+    void post(Instant now, Bytes body);
+    [[nodiscard]] Duration running_time(Instant now);
     void take(Instant now, const UnitEvent& event);
     SavedEvents::Item& keep(Instant now, const UnitEvent& event);
     void read(Instant now, const Notice& proven);
@@ -60,12 +69,17 @@ private:
     SavedEvents own_;
     SavedEvents heard_;
     UnreadBulletins unread_;
-    std::map<NoticeKey, Stamp> bulletins_;  // and appeals, that stand, with their times
+    std::map<NoticeKey, Stamp> bulletins_;  // appeals and pleas too, that stand, with their times
     Instant air_paid_until_;                // by all consoles' bulletins
     Duration lot_{};
     Duration wait_per_event_;
     std::optional<Instant> appeal_due_;
-    std::size_t appeals_ = 0;  // each is for the next console
+    std::map<NodeId, Instant> appealed_;  // to whom and when last, since events have been waiting
+    std::map<NodeId, BootId> outsiders_;  // as last seen
+    WriteId bulletins_write_ = 0;         // once it is durable, so is all that bulletins have brought
+    std::optional<Instant> plea_due_;
+    Instant awake_at_;
+    Duration running_time_{};
     std::optional<Instant> deadline_;
 };
 

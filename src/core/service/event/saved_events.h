@@ -20,7 +20,9 @@ public:
         std::optional<Instant> due;  // to be sent
         std::size_t tries = 0;
         std::optional<NoticeKey> bulletin;  // that names it, and stands
-        Instant told{};                     // when that came
+        Duration told{};                    // when that came, in this boot's running time
+        bool is_awaited = false;            // its unit repeats it until the next bulletin names it
+        bool is_owed = false;               // to a console that could not save it
     };
     using Items = std::map<std::uint64_t, Item>;  // oldest first
 

@@ -36,6 +36,14 @@ std::optional<PairKey> Trust::pair_key(NodeId target) const {
     if (watch_ != nullptr && !watch_->knows_all_through(end_of_log)) {
         return std::nullopt;
     }
+    return key_toward(target);
+}
+
+std::optional<PairKey> Trust::last_known_pair_key(NodeId target) const {
+    return lacks_orders() ? std::nullopt : key_toward(target);
+}
+
+std::optional<PairKey> Trust::key_toward(NodeId target) const {
     const Holder present = holder(target);
     const bool has_stale_bundle = present.own_since > config_.orders.count ||
                                   (orders_ != nullptr && orders_->supersedes(config_.orders.open));

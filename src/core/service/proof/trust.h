@@ -31,6 +31,8 @@ public:
     // At a console, with the target's present holder. Nothing if that may be a unit which it does not know
     // of.
     [[nodiscard]] std::optional<PairKey> pair_key(NodeId target) const;
+    // Likewise, by the orders that it has, unless it knows that it lacks some.
+    [[nodiscard]] std::optional<PairKey> last_known_pair_key(NodeId target) const;
     // The same key at the other end: this unit's, with whoever was that console at that index.
     [[nodiscard]] std::optional<PairKey> key_with(NodeId console, LogIndex index) const;
     // A console that replaces another signs all that it sends, until the log shows that it has taken over.
@@ -39,6 +41,8 @@ public:
     void set_signs_all(bool signs_all) { signs_all_ = signs_all; }
 
 private:
+    [[nodiscard]] std::optional<PairKey> key_toward(NodeId target) const;
+
     const NodeConfig& config_;
     PairKeyring pair_keys_;
     const AdminChain* orders_ = nullptr;

@@ -1,5 +1,6 @@
 // The clock that dates commands. MQTT dates no message, and a sender's time of day may be anything. So the
 // bridge publishes readings of this clock, and a message that echoes one cannot have been made before it.
+// A node gives a reading with each answer, for the same purpose.
 #pragma once
 
 #include <optional>
@@ -10,10 +11,19 @@
 
 namespace emberline {
 
+// In an answer, the node's reading. In a request, the least that it read as the request was sent.
+inline constexpr const char* clock_header = "Emberline-Clock";
+
 // Since the machine's boot, so a reading outlasts a restart of the bridge, and no time of day is trusted.
 [[nodiscard]] std::int64_t boot_time_ms();
 
-[[nodiscard]] std::string clock_reading();
+struct BootReading {
+    std::string boot = this_boot();
+    std::int64_t ms = boot_time_ms();
+};
+
+[[nodiscard]] std::string clock_reading(const BootReading& reading = {});
+[[nodiscard]] std::optional<BootReading> parse_reading(std::string_view text);
 // Nothing if it is of another boot. Throws InputError if it is no reading.
 [[nodiscard]] std::optional<WallTime> time_of_reading(std::string_view reading);
 

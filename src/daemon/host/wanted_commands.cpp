@@ -1,0 +1,179 @@
+#include "daemon/host/wanted_commands.h"
+
+#include "daemon/host/bystanders.h"
+#include "daemon/host/command_words.h"
+
+namespace emberline {
+namespace {
+
+constexpr std::size_t looked_back_max = 64;  // the same thread serves the radio
+constexpr std::size_t entries_remembered_max = 4096;
+constexpr std::size_t zones_remembered_max = 256;
+
+bool is_void(const Entry& entry) {
+    return entry.verdict == Verdict::overridden || entry.verdict == Verdict::forged ||
+           entry.verdict == Verdict::repeat;
+}
+
+bool has_outcome(const LastCommand& command) {
+    return command.receipt >= ReceiptState::done;
+}
+
+bool names_position(const LastCommand& command) {
+    const std::string action = action_in(command.entry.payload);
+    return action == "open" || action == "close";
+}
+
+}  // namespace
+
+const std::set<NodeId>& WantedCommands::bystanders_of(const RosterLog& roster, const Entry& entry) {
+    if (bystanders_.size() > zones_remembered_max) {
+        bystanders_.clear();
+    }
+    const auto [found, is_new] = bystanders_.try_emplace(entry.hash);
+    if (!is_new) {
+        return found->second;
+    }
+    Submission submission{.payload = entry.payload, .zone = entry.zone ? entry.zone->name : ""};
+    if (entry.wording && !entry.zone) {
+        std::ranges::set_difference(entry.targets, entry.wording->members,
+                                    std::back_inserter(submission.named_units.emplace()));
+    }
+    CommandUpdate progress{.index = entry.index};
+    for (const NodeId unit : entry.zone ? roster.members(entry.zone->name, entry.index) : entry.targets) {
+        progress.receipts.push_back({.target = unit});
+    }
+    mark_bystanders(submission, roster, progress);
+    for (const Receipt& receipt : progress.receipts) {
+        if (receipt.stands_by) {
+            found->second.insert(receipt.target);
+        }
+    }
+    return found->second;
+}
+
+bool WantedCommands::is_for(const RosterLog& roster, NodeId unit, bool is_gate, const LastCommand& command) {
+    const Entry& entry = command.entry;
+    if (is_void(entry) || void_.contains(entry.hash)) {
+        return false;
+    }
+    const bool is_by_zone =
+        entry.zone || (entry.wording && std::ranges::binary_search(entry.wording->members, unit));
+    if (!is_by_zone || has_outcome(command)) {
+        return true;
+    }
+    // A zone's "stop" names no position.
+    return !(is_gate && action_in(entry.payload) == "stop") && !bystanders_of(roster, entry).contains(unit);
+}
+
+std::optional<LastCommand> WantedCommands::read(Node& node, Instant now, NodeId unit, LogIndex index) {
+    ++entries_read_;
+    std::optional<Entry> entry = service::unchecked_entry(node.read(now, index, {.proves_all = false}));
+    if (!entry) {
+        return std::nullopt;
+    }
+    LastCommand command = node.fate_of(std::move(*entry), unit);
+    const auto& outcomes = memories_[unit].outcomes;
+    if (const auto told = outcomes.find(index);
+        !has_outcome(command) && told != outcomes.end() && told->second.entry.hash == command.entry.hash) {
+        return told->second;
+    }
+    if (!has_outcome(command) && !command.is_receipt_proven) {
+        command.receipt = ReceiptState::unknown;  // its outcome has gone to another console
+    }
+    return command;
+}
+
+WantedCommands::Choice WantedCommands::look_back(Node& node, Instant now, NodeId unit, bool is_gate,
+                                                 LogIndex through) {
+    Memory& memory = memories_[unit];
+    if (memory.through.index == 0 || memory.through.index > through ||
+        node.hash_at(memory.through.index) != memory.through.hash) {
+        memory.through = {};
+        memory.choice = {.has_gap = node.first_index() > 1};
+    }
+    if (memory.through.index == through || through < node.first_index()) {
+        return memory.choice;
+    }
+    EntrySearch search{{.unit = unit}, memory.through.index + 1, through, looked_back_max};
+    EntrySearch::Progress progress = EntrySearch::Progress::unfinished;
+    for (std::size_t step = 0; step < looked_back_max && progress == EntrySearch::Progress::unfinished;
+         ++step) {
+        progress = node.advance(search);
+    }
+    entries_read_ += search.found().size();
+    if (progress != EntrySearch::Progress::finished) {
+        return {.has_gap = true};
+    }
+    Choice choice{.has_gap = search.found().size() == looked_back_max};
+    for (const LogIndex index : search.found()) {
+        const std::optional<LastCommand> command = read(node, now, unit, index);
+        if (!command || search.has_doubt_within(looked_back_max)) {
+            return {.has_gap = true};
+        }
+        if (is_for(node.roster(), unit, is_gate, *command)) {
+            choice.newest = std::max(choice.newest, index);
+            if (!names_other_topic(command->entry.payload)) {
+                choice.usual = index;
+                break;
+            }
+        }
+    }
+    if (!choice.has_gap) {
+        choice = {std::max(choice.newest, memory.choice.newest), std::max(choice.usual, memory.choice.usual),
+                  memory.choice.has_gap};
+    }
+    memory.through = {through, node.hash_at(through).value_or(0)};
+    memory.choice = choice;
+    return choice;
+}
+
+WantedCommands::Wanted WantedCommands::find(Node& node, Instant now, NodeId unit, const UnitStatus& status) {
+    if (!status.last_command) {
+        return {.is_known = status.knows_last_command};
+    }
+    const LastCommand& last = *status.last_command;
+    const std::string& state = status.state.text;
+    const bool is_gate = family_of_kind(node.roster().label_at(unit, end_of_log).kind) == Family::barrier ||
+                         state == "open" || state.starts_with("close");
+    const bool takes_last = is_for(node.roster(), unit, is_gate, last);
+    const bool is_plain = takes_last && !names_other_topic(last.entry.payload);
+    const Choice earlier = is_plain ? Choice{} : look_back(node, now, unit, is_gate, last.entry.index - 1);
+
+    auto& outcomes = memories_[unit].outcomes;
+    std::erase_if(outcomes, [&](const auto& each) {
+        return each.first != earlier.newest && each.first != earlier.usual;
+    });
+    if (has_outcome(last)) {
+        outcomes[last.entry.index] = last;
+    }
+    if (is_plain) {
+        return {last};
+    }
+    const auto at = [&](LogIndex index) { return index > 0 ? read(node, now, unit, index) : std::nullopt; };
+    std::optional<LastCommand> newest = takes_last ? last : at(earlier.newest);
+    std::optional<LastCommand> usual = at(earlier.usual);
+    const bool has_news = newest && newest->receipt != ReceiptState::done;
+    if (usual && names_position(*usual)) {
+        const bool needs_heed =
+            usual->receipt != ReceiptState::done && usual->receipt != ReceiptState::unknown;
+        return {has_news && !needs_heed ? std::move(newest) : std::move(usual)};
+    }
+    if (!usual && (earlier.usual > 0 || earlier.has_gap) && !has_news && (is_gate || !newest)) {
+        return {.is_known = false};
+    }
+    return {std::move(newest)};
+}
+
+bool WantedCommands::stands(NodeId unit, const Entry& checked) {
+    if (is_void(checked)) {
+        if (void_.size() > entries_remembered_max) {
+            void_.clear();
+        }
+        void_.insert(checked.hash);
+        memories_[unit].through = {};
+    }
+    return !is_void(checked);
+}
+
+}  // namespace emberline

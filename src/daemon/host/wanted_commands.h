@@ -1,0 +1,52 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "core/node.h"
+
+namespace emberline {
+
+// Finds the command by which a crew should judge each unit. journal/wanted-command.md has the rule's reasons.
+//
+// That is its last, leaving out those that nobody acts on, and a zone's that are for other kinds. But one for
+// another topic, such as "light on", hides an "open" or a "close" only while that is done, and it is not.
+class WantedCommands {
+public:
+    struct Wanted {
+        std::optional<LastCommand> command;
+        bool is_known = true;
+    };
+
+    [[nodiscard]] Wanted find(Node& node, Instant now, NodeId unit, const UnitStatus& status);
+    // Takes what find() gave, with its proof checked. False if nobody acts on it, so find() will pass it
+    // over.
+    [[nodiscard]] bool stands(NodeId unit, const Entry& checked);
+    [[nodiscard]] std::uint64_t entries_read() const { return entries_read_; }
+
+private:
+    // Among some of a unit's commands. 0 for none.
+    struct Choice {
+        LogIndex newest = 0;
+        LogIndex usual = 0;    // the newest that names no other topic
+        bool has_gap = false;  // behind those that it has, there may be others
+    };
+    struct Memory {
+        LogPosition through;  // of `choice`
+        Choice choice;
+        // A census tells only of a unit's last command.
+        std::map<LogIndex, LastCommand> outcomes;
+    };
+
+    [[nodiscard]] bool is_for(const RosterLog& roster, NodeId unit, bool is_gate, const LastCommand& command);
+    [[nodiscard]] const std::set<NodeId>& bystanders_of(const RosterLog& roster, const Entry& entry);
+    [[nodiscard]] Choice look_back(Node& node, Instant now, NodeId unit, bool is_gate, LogIndex through);
+    [[nodiscard]] std::optional<LastCommand> read(Node& node, Instant now, NodeId unit, LogIndex index);
+
+    std::map<NodeId, Memory> memories_;
+    std::map<LogHash, std::set<NodeId>> bystanders_;
+    std::set<LogHash> void_;
+    std::uint64_t entries_read_ = 0;
+};
+
+}  // namespace emberline
