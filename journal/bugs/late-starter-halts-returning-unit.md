@@ -6,6 +6,6 @@
 
 **Cause.** A node [yielded](../sittings.md) only once its peer had confirmed the hash at its tip. A peer that lacks that entry cannot, and no answer counted as a difference.
 
-**Fix.** It yields unless its log is longer, or is shown to differ. Its refill then checks its past, as after any leap.
+**Fix.** The peer [asks the mesh](stray-beside-late-starter-does-not-halt.md) for that hash. The first cure let the unit yield with no proof, and so let strays in.
 
 **Test.** `Either/Outpost.ItRejoinsThoughItsOnlyPeerHasStartedAtThePresent`.

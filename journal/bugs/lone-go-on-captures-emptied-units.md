@@ -1,7 +1,13 @@
-# A relay that had a needless `go-on` captures emptied units
+# A relay that had a needless `go-on` captured emptied units
 
-**Open.** Found by the tester of the core. The relay is back amid a working mesh, and the alarm of a split is up. A swapped console joins the relay, and its "close" is accepted there but never reaches the gate. The test is `OpenBug.AnEmptiedConsoleJoinsTheWorkingMeshBesideARelayThatHasGoneOnAlone`.
+**Found by** the tester of the core. The relay was back amid a working mesh, and the alarm of a split was up. A swapped console joined the relay, and its "close" was accepted there but never reached the gate.
 
-**Cause.** `Timeline::adopt` moves an empty log to any higher view. After a rightful order that is right, and the new unit [cannot tell the two apart](needless-go-on-strands-relays.md).
+**Cause.** `Timeline::adopt` moved an empty log to any higher view. After a rightful order that is right.
 
-**Untried.** An empty console could refuse to ask for admission while it knows of a split.
+**Fix.** A history that knows of a split, has no console and has logged nothing calls itself a dead end, and nobody takes its checkpoints. It saves that, since a power cut ends the alarm. It holds no command, so passing it over loses none.
+
+**Rejected.** Giving no checkpoint at all: the sound side learns of the split by refusing one. Staying a dead end for good: once the operator has emptied the other side, it is the only history.
+
+**Tests.** `LapsedGoOnStory.AnEmptiedConsoleJoins…` and the two after it.
+
+**Left.** A unit can still join the relay before the alarm is up, and the relay [must be emptied](needless-go-on-strands-relays.md).

@@ -1,11 +1,9 @@
-# A stray whose only peers have started at the present does not halt
+# A stray whose only peer had started at the present joined the mesh
 
-**Open.** Found by the tester of the sittings. It was so before them too.
+**Found by** the tester of the sittings, who saw that it did not halt. The tester of the core then showed that it yielded after 70 s. A drill's queued "open" reached a real gate, and a drill's event a real console.
 
-**How it showed.** A unit with a drill's command returned beside one relay, which had started at the present. It stayed paused with an alarm, and delivered nothing more. But it did not halt, and the relay had no alarm.
+**Cause.** Neither held the other's hash at any index, so the logs could not be compared. Halting on no answer had [halted sound units](late-starter-halts-returning-unit.md), and the cure for that took no answer for agreement.
 
-**Cause.** Neither holds the other's hash at any index, so the logs cannot be compared.
+**Fix.** The peer asks the mesh for the hash at the stray's tip. The stray halts if it differs, and yields if it is the same. With no answer, it stays shunned.
 
-**Tried.** Halting whenever no peer confirms the tip [halts sound units too](late-starter-halts-returning-unit.md).
-
-**Test.** Expected to fail: `Either/Outpost.OpenBugAStrayHaltsThoughItsOnlyPeerHasStartedAtThePresent`.
+**Tests.** `Either/Outpost.AStrayHaltsThoughItsOnlyPeerHasStartedAtThePresent` and `ItRejoinsThoughItsOnlyPeer…`.

@@ -1,6 +1,6 @@
 # A strip of 41 hops resumed 128 s after a power cut
 
-**Open.** Incident 22 of seed 9712 is a case of [a power cut before the width is known](early-power-cut-waits-two-minutes.md), which has the test. No answer is wrong. On `8eef35b5` its calm p99 was 9 s.
+Incident 22 of seed 9712 is a case of [a power cut before the width is known](early-power-cut-waits-two-minutes.md), which has the test. No answer is wrong. On `8eef35b5` its calm p99 was 9 s.
 
 **Proven.** A debugger printed every width that was saved or loaded in the unchanged run:
 
@@ -26,6 +26,5 @@ Both runs break promises 4 and 5, so the wait explains neither the cost nor the 
 **Suspected.** With the consoles at their first places, the field's longest shortest path has 41 hops. The gauge reads more, perhaps because it derives hops from a route's expected frames. Without that late growth the width was due to be known by 187 s, before the cut.
 And 53 is past the 50 hops from which every node sends symbols, which may be part of the cost.
 
-**The cure, untried.** Bound an unknown width by what was measured, not by the count of nodes. Once a node has ways to every voter and console, it saves that fact and assumes twice the greatest width heard, since any two places are joined through a voter. That wait would be 33 s here.
-It must still pass `WidthStory.SoItDoesBeforeTheWidthIsKnown`, and needs a story in which a console moves down a long arm whose notice has not yet arrived.
+**Fix.** Once every console has spoken, the voters assume twice the measured width, which makes that wait 33 s. This incident was not run again.
 Merely shortening the 150 s is no cure: with 30 s [a line of 300 hops stayed at 137](../width.md), and too short a wait [loses an accepted command](far-evidence-came-too-late.md).

@@ -100,7 +100,7 @@ private:
     Order order_;
     Timekeeper time_;
     Health health_;
-    ForkWatch forks_{order_, log_};
+    ForkWatch forks_{order_, log_, gossip_store_};
     std::unique_ptr<ip::Gateway> gateway_;  // null without IP links
     std::unique_ptr<Transport> transport_;
     Instant latest_;  // the last event's time

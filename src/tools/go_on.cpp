@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "cli/frame/wording.h"
+#include "core/replica/order/watermarks.h"
 #include "tools/commands.h"
 #include "tools/roster_change.h"
 
@@ -122,6 +123,12 @@ void require_pause(const nlohmann::json& status) {
             "this node has halted, so its log and its voters may not be the mesh's, and no order to go on "
             "mends that: ask a node that has not halted");
     }
+    if (status.at("started_at_present") == true &&
+        std::ranges::count(nodes_in(status, "voters"), status.at("node").get<NodeId>()) > 0) {
+        throw InputError(
+            "this voter started at the present, so it cannot vote for an order to go on: ask a node that has "
+            "the whole log, and name this one too");
+    }
 }
 
 void check_choice(const GoOnOptions& options, const nlohmann::json& status) {
@@ -174,13 +181,16 @@ ExitCode go_on(const GoOnOptions& options, Output& output) {
     std::map<ViewNumber, Bytes> orders;
     std::chrono::steady_clock::time_point resend_at;
     std::map<ViewNumber, std::chrono::steady_clock::time_point> seen_at;
+    const auto has_settled = [&](ViewNumber view, const nlohmann::json& status) {
+        const auto now = std::chrono::steady_clock::now();
+        const std::chrono::duration<double> stood = now - seen_at.try_emplace(view, now).first->second;
+        return stood.count() >= real_seconds(settling_time, status);
+    };
     // The survivors may have had to finish an earlier change first, which keeps the gone in the next view.
     // But a later view may also be the work of those very voters, so it must prove as stuck as the first.
     const auto may_sign_again = [&](ViewNumber view, const nlohmann::json& status) {
-        const auto now = std::chrono::steady_clock::now();
-        const std::chrono::duration<double> stood = now - seen_at.try_emplace(view, now).first->second;
         return !can_fork(options.gone, status) ||
-               (stood.count() >= real_seconds(settling_time, status) && !status.at("pause").is_null() &&
+               (has_settled(view, status) && !status.at("pause").is_null() &&
                 knows_order_is_stopped(status) && !do_most_voters_answer(status));
     };
     const auto has_gone_on = [&] {
@@ -188,6 +198,10 @@ ExitCode go_on(const GoOnOptions& options, Output& output) {
         const auto view = status.at("view").get<ViewNumber>();
         if (view > options.view && gone_voters(options, status).empty()) {
             return true;
+        }
+        // The order has taken effect, and has kept those of the named that returned in time to be needed.
+        if (is_left_behind(*options.view, view) && status.at("pause").is_null()) {
+            return has_settled(view, status);
         }
         if (view != options.view && !orders.contains(view) && !may_sign_again(view, status)) {
             return false;

@@ -135,6 +135,22 @@ def test_go_on_makes_no_only_voter_of_a_unit_that_started_at_the_present_in_the_
     assert "started at the present" in refusal.stderr
 
 
+def test_go_on_at_a_voter_that_started_at_the_present_says_to_ask_another(make_mesh, cli):
+    mesh = make_mesh(consoles=1, relays=2)
+    mesh.start()
+    console, (survivor, late) = mesh.consoles[0], mesh.relays
+    console.send(b"skipped")
+    assert survivor.texts(1) == ["skipped"]
+    for node in mesh.nodes:
+        node.kill()
+    survivor.start()
+    shutil.rmtree(late.data)
+    cli("log", "start-at-present", "--give-up-history", late.id, "--data", late.data, "--bundle", late.bundle)
+    late.start()
+    eventually(lambda: late.status()["started_at_present"] and late.status()["pause"])
+    assert "ask a node that has the whole log" in cli("go-on", "--data", late.data, code=2).stderr
+
+
 def test_go_on_discards_no_running_voters_at_a_node_that_has_just_started(make_mesh, cli):
     mesh = make_mesh(consoles=1, relays=10)
     mesh.start()

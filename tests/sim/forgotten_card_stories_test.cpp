@@ -2,7 +2,6 @@
 #include "core/replica/log/log_records.h"
 #include "sim/carriers.h"
 #include "sim/swarm/swarm.h"
-#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -150,13 +149,17 @@ TEST_P(Outpost, ItRejoinsThoughItsOnlyPeerHasStartedAtThePresent) {
     EXPECT_EQ(mesh.status(outpost).delivered, mesh.status(console).delivered);
 }
 
-TEST_P(Outpost, OpenBugAStrayHaltsThoughItsOnlyPeerHasStartedAtThePresent) {
+TEST_P(Outpost, AStrayHaltsThoughItsOnlyPeerHasStartedAtThePresent) {
     hold_drill([&] { send(1); });
+    mesh.call(outpost, [](Node& at, Instant now) { ASSERT_TRUE(at.raise_event(now, "FIRE 91C")); });
     meet_a_late_starter();
-    const LogIndex delivered = mesh.status(outpost).delivered;
+    const NodeStatus before = mesh.status(outpost);
     mesh.run_for(4min);
-    EXPECT_EQ(mesh.status(outpost).delivered, delivered);
-    expect_open_bug([&] { EXPECT_TRUE(mesh.status(outpost).halted); });
+    EXPECT_EQ(mesh.status(outpost).delivered, before.delivered);
+    EXPECT_EQ(mesh.status(outpost).view, before.view);
+    EXPECT_TRUE(mesh.status(outpost).halted);
+    EXPECT_THAT(mesh.status(gateway).alarms, Contains(HasSubstr("takes nothing from node 13,")));
+    mesh.call(console, [](Node& at, Instant now) { EXPECT_THAT(at.events(now), IsEmpty()); });
 }
 
 TEST_P(Outpost, ADrillsEventDoesNotReachTheConsole) {

@@ -1,7 +1,6 @@
 // An order to go on that is needless, or whose stand-in fails, leaves the sound mesh working.
 #include "sim/simulated_register.h"
 #include "sim/stories.h"
-#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -93,19 +92,34 @@ TEST(LapsedGoOnStory, NodesCatchUpBesideARelayThatHasGoneOnAlone) {
     }
 }
 
-TEST(OpenBug, AnEmptiedConsoleJoinsTheWorkingMeshBesideARelayThatHasGoneOnAlone) {
+void swap_console_beside_lone_relay(Duration swap_time, bool cuts_power) {
     Story story;
     Mesh& mesh = story.mesh;
     story.order_at_cut_off_relay();
     ASSERT_TRUE(story.goes_on_within(2min));
     mesh.heal();
     mesh.run_for(2min);
-    mesh.crash(node(1));
+    const std::vector<NodeId> off = cuts_power ? mesh.nodes() : nodes(1, 1);
+    std::ranges::for_each(off, [&](NodeId unit) { mesh.crash(unit); });
     mesh.act(ActionKind::wipe_disk, node(1));
-    mesh.boot(node(1));
-    const bool is_captured =
-        mesh.run_until([&] { return mesh.status(node(1)).view >= go_on_view_step; }, 2min);
-    expect_open_bug([&] { EXPECT_FALSE(is_captured); });
+    mesh.run_for(swap_time);
+    std::ranges::for_each(off, [&](NodeId unit) { mesh.boot(unit); });
+    mesh.host(story.stand_in).expect_other_history(mesh.status(story.stand_in).view);
+    ASSERT_FALSE(mesh.run_until([&] { return mesh.status(node(1)).view >= go_on_view_step; }, 2min));
+    EXPECT_TRUE(story.accepts(30s));
+    EXPECT_TRUE(mesh.run_until([&] { return mesh.delivered_count(story.before.voters.back()) == 2; }, 30s));
+}
+
+TEST(LapsedGoOnStory, AnEmptiedConsoleJoinsTheWorkingMeshBesideARelayThatHasGoneOnAlone) {
+    swap_console_beside_lone_relay(0s, false);
+}
+
+TEST(LapsedGoOnStory, SoItDoesAfterTheMeshHasLongHadNoConsole) {
+    swap_console_beside_lone_relay(15min, false);
+}
+
+TEST(LapsedGoOnStory, SoItDoesAfterAPowerCut) {
+    swap_console_beside_lone_relay(15min, true);
 }
 
 }  // namespace

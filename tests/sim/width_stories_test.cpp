@@ -1,4 +1,5 @@
 // Fields that a flood takes many seconds to cross.
+#include "sim/simulated_register.h"
 #include "sim/stories.h"
 
 namespace emberline {
@@ -48,6 +49,30 @@ TEST(WidthStory, AFarConsolesEvidenceComesInTime) {
 
 TEST(WidthStory, SoItDoesBeforeTheWidthIsKnown) {
     lose_last_seconds_after(0s);
+}
+
+// The relays' cards go back to before it was first switched on, and the other console speaks at once.
+TEST(WidthStory, SoDoesThatOfAnAddedConsoleThatTheRelaysHaveForgotten) {
+    const Scenario scenario = field(line_of(80), 1);
+    Mesh mesh{scenario};
+    SimulatedRegister office{scenario, mesh};
+    const NodeId far = node(80);
+    warm_up(mesh);
+    ASSERT_TRUE(is_accepted(mesh, node(1), "first"));
+    mesh.crash(far);
+    mesh.host(far).install(office.enrol(far, Role::console));
+    mesh.host(far).disk().folder = {};
+    std::ranges::for_each(nodes(2, 79), [&](NodeId one) { mesh.act(ActionKind::copy_disk, one); });
+    mesh.boot(far);
+    ASSERT_TRUE(is_accepted(mesh, far, "close"));
+    std::ranges::for_each(mesh.nodes(), [&](NodeId one) { mesh.crash(one); });
+    std::ranges::for_each(nodes(2, 79), [&](NodeId one) { mesh.act(ActionKind::restore_disk, one); });
+    std::ranges::for_each(nodes(1, 79), [&](NodeId one) { mesh.boot(one); });
+    mesh.run_for(10s);
+    mesh.boot(far);
+    ASSERT_TRUE(is_accepted(mesh, node(1), "open"));
+    mesh.run_for(3min);
+    EXPECT_THAT(mesh.delivered(node(1)), testing::IsSupersetOf({"close", "open"}));
 }
 
 // Four consoles along a ribbon of 100 hops.

@@ -16,7 +16,7 @@ struct Sitting {
     ViewNumber since = 0;
     SittingName name{};
 };
-inline constexpr std::size_t sittings_max = 8;  // a view forgets older ones
+inline constexpr std::size_t sittings_max = 64;  // a view forgets older ones
 
 // Of that view, if it leads to the one that has these sittings, oldest first.
 constexpr SittingName sitting_at(std::span<const Sitting> sittings, ViewNumber view) {

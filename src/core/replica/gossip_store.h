@@ -27,13 +27,14 @@ enum class Topic : std::uint8_t {
     go_on,
     roster,
     event,
-    slot_plan
+    slot_plan,
+    log_hash
 };
-inline constexpr Topic topic_max = Topic::slot_plan;
+inline constexpr Topic topic_max = Topic::log_hash;
 
 // Such a notice's detail is the number of its view.
 constexpr bool is_of_a_view(Topic topic) {
-    return topic < Topic::receipt || topic == Topic::go_on;
+    return topic < Topic::receipt || topic == Topic::go_on || topic == Topic::log_hash;
 }
 
 struct NoticeKey {

@@ -138,6 +138,7 @@ Bytes pack(const Checkpoint& checkpoint, bool brief) {
         out.bits(checkpoint.position.hash, hash_bits);
     } else {
         write(out, checkpoint);
+        out.flag(checkpoint.is_dead_end);
     }
     state.commit_point.clocks.write(out);
     return std::move(out).take();
@@ -148,6 +149,7 @@ std::optional<Checkpoint> unpack_checkpoint(ByteView packed, const CommittedStat
     Checkpoint checkpoint;
     if (!in.flag()) {
         read(in, checkpoint);
+        checkpoint.is_dead_end = in.flag();
     } else if (in.number() == ours.view.number && in.bits(view_name_bits) == ours.view.name) {
         // All else in the committed state changes only with the view.
         checkpoint.committed_state = ours;

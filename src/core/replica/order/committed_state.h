@@ -44,6 +44,7 @@ struct Checkpoint {
     CommittedState committed_state;
     LogPosition position;
     std::optional<Decision> decision;  // if the committed state's view is known to have ended
+    bool is_dead_end = false;          // only on air: no node of another history should follow it
 };
 
 // A checkpoint on air. A brief one only names its view, and is of use to nodes whose commit point lies there.

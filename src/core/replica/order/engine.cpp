@@ -6,6 +6,9 @@ namespace emberline::ordering {
 
 namespace {
 
+// A boot has forgotten a split. By then the other side has resumed, and has told of it again.
+constexpr Duration split_retold_after = std::chrono::minutes{5};
+
 bool follows_power_cut(const View& before, const View& view) {
     std::size_t restarted = 0;
     for (const Member& voter : view.voters) {
@@ -72,6 +75,7 @@ Engine::Engine(const OrderContext& context, const Recovered& recovered, Instant 
       diagnosis_(common_, seats_, now),
       salvage_(context.config.id, context.writes, recovered.records, context.gossip_store, context.log, now),
       split_watch_(context.gossip_store),
+      booted_(now),
       deadline_(now),
       was_damaged_(recovered.damaged) {
     for (const auto& [console, key] : context.config.credentials.consoles) {
@@ -215,6 +219,7 @@ void Engine::run_roles(Instant now) {
     view_change_.set_stretch(width_.stretch());
     salvage_.step(timers);
     split_watch_.step(timers);
+    watch_for_dead_end(timers);
     common_.is_salvage_full = salvage_.is_full();
     hear_testimonies();
     if (voter_ && voter_->memory() != Memory::blank && common_.log.has_given_up_past()) {
@@ -271,6 +276,17 @@ void Engine::watch_for_split(const View& theirs) {
 
 bool Engine::is_stranded() const {
     return split_watch_.split_since() && timeline_.view().sources.empty();
+}
+
+// The voters that an order gave up work on, and nobody has used the history that it began.
+void Engine::watch_for_dead_end(Timers& timers) {
+    const bool is_dead_end =
+        (is_stranded() || (saved_.is_dead_end && !timers.reached(booted_ + split_retold_after))) &&
+        is_unused(timeline_.view(), common_.log.tip());
+    if (std::exchange(saved_.is_dead_end, is_dead_end) != is_dead_end) {
+        records_.save_dead_end(is_dead_end);
+    }
+    timeline_.set_dead_end(is_dead_end);
 }
 
 void Engine::describe_split(OrderStatus& status) const {

@@ -48,6 +48,7 @@ private:
     [[nodiscard]] bool is_stranded() const;
     [[nodiscard]] bool is_provisional() const { return common_.log.is_provisional(); }
     void describe_split(OrderStatus& status) const;
+    void watch_for_dead_end(Timers& timers);
     void hear_testimonies();
     void run_roles(Instant now);
 
@@ -72,6 +73,7 @@ private:
     std::unique_ptr<Voter> voter_;
     std::unique_ptr<ConsoleRole> console_;
     std::vector<Message> released_;
+    Instant booted_;
     Instant deadline_;
     Stamp mesh_time_ = 0;
     bool was_damaged_;

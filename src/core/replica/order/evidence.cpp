@@ -95,7 +95,9 @@ bool Evidence::has_waited_for_consoles(Timers& timers, Instant since) {
     if (common_.view().number == 0 && have_all_spoken) {
         return true;
     }
-    const Duration trip = longest_trip();
+    // Only a silent console may be any distance away.
+    const Duration trip =
+        have_all_spoken ? testimony_stretches * common_.width.likely_stretch() : longest_trip();
     since += trip;
     if (!timers.reached(since + (have_all_spoken ? testimony_awaited : silent_console_awaited))) {
         return false;

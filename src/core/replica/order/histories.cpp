@@ -30,6 +30,10 @@ void record_resumption(View& next, const View& ended, LogPosition tip) {
     next.resumptions.push_back(std::move(resumption));
 }
 
+bool is_unused(const View& view, LogPosition tip) {
+    return view.sources.empty() && !view.resumptions.empty() && view.resumptions.back().tip == tip;
+}
+
 bool leads_to(const Checkpoint& checkpoint, const CommittedState& ours, LogPosition tip) {
     return std::ranges::any_of(checkpoint.committed_state.view.resumptions, [&](const Resumption& one) {
         return tip == one.tip || has_kept_all_of(one, ours);

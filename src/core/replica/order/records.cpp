@@ -21,6 +21,7 @@ constexpr const char* vote_key = "order/vote";
 constexpr const char* go_on_vote_key = "order/go-on-vote";
 constexpr const char* go_on_proposal_key = "order/go-on-proposal";
 constexpr const char* probation_key = "order/probation";
+constexpr const char* dead_end_key = "order/dead-end";
 constexpr const char* strikes_key = "order/strikes";
 constexpr const char* width_key = "order/width";
 
@@ -48,6 +49,14 @@ void load(const Records& records, const std::string& key, T& value) {
             refuse_record(key);
         }
         value = std::move(*decoded);
+    }
+}
+
+void save_flag(WriteQueue& writes, const char* key, bool is_set) {
+    if (is_set) {
+        writes.put(key, encode(std::uint64_t{1}));
+    } else {
+        writes.erase(key);
     }
 }
 
@@ -85,6 +94,7 @@ Saved read_records(const Records& records, const NodeConfig& config) {
     load(records, width_key, width);
     saved.width = {width / 2, width % 2 != 0};
     saved.on_probation = records.contains(probation_key);
+    saved.is_dead_end = records.contains(dead_end_key);
     for (const auto& [key, value] : records_under(records, message_prefix)) {
         load(records, key, saved.messages.emplace_back());
     }
@@ -143,11 +153,11 @@ void RecordKeeper::erase_go_on() {
 }
 
 void RecordKeeper::save_probation(bool on_probation) {
-    if (on_probation) {
-        writes_.put(probation_key, encode(std::uint64_t{1}));
-    } else {
-        writes_.erase(probation_key);
-    }
+    save_flag(writes_, probation_key, on_probation);
+}
+
+void RecordKeeper::save_dead_end(bool is_dead_end) {
+    save_flag(writes_, dead_end_key, is_dead_end);
 }
 
 void RecordKeeper::save_strikes(std::uint64_t strikes) {

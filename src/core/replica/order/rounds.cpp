@@ -103,6 +103,14 @@ Ballot Rounds::choose_ballot(Timers& timers, Ballot promised) {
     if (highest.round == 0) {
         return first_ballot(timers);
     }
+    // An earlier boot's promise may hide this one's, and the others would then wait in vain. It is outbid
+    // only once, or two copies would take turns for ever.
+    const auto own = common_.view_change.promises().find(voter_index_);
+    if (evidence_.is_awaited() && own != common_.view_change.promises().end() &&
+        own->second.boot != common_.self.boot && own->second.ballot.round == highest.round &&
+        !std::exchange(has_outbid_earlier_boot_, true)) {
+        return ballot_after(highest.round);
+    }
     if (evidence_.needs_round_after(highest) &&
         leader_voter_index(common_.view(), highest.round) == voter_index_) {
         return {highest.round + common_.view().voters.size(), common_.self.boot};

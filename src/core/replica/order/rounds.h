@@ -51,6 +51,7 @@ private:
 
     ConditionTimer doubt_;
     ConditionTimer stragglers_;
+    bool has_outbid_earlier_boot_ = false;
     bool saw_majority_ = false;
     int rounds_failed_ = 0;
     Ballot proposed_;

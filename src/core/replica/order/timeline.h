@@ -101,7 +101,10 @@ public:
     // False if it cannot be applied, or not until the present view is reached.
     bool decide(const Decision& decision);
 
-    [[nodiscard]] Checkpoint checkpoint() const { return {committed_state_, log_.tip(), decision_}; }
+    [[nodiscard]] Checkpoint checkpoint() const {
+        return {committed_state_, log_.tip(), decision_, is_dead_end_};
+    }
+    void set_dead_end(bool is_dead_end) { is_dead_end_ = is_dead_end; }
     // Returns the pooled commands that are in the order, and that it leapt over.
     std::vector<SkippedMessage> adopt(const Checkpoint& checkpoint);
     // Forgets its history, of which the log has delivered nothing.
@@ -160,6 +163,7 @@ private:
     std::uint64_t backlog_ = 0;
     bool forked_ = false;
     bool yields_ = false;
+    bool is_dead_end_ = false;
     bool has_seen_other_history_ = false;  // which does not keep it from following its own
 };
 

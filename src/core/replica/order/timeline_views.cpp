@@ -275,6 +275,9 @@ std::vector<SkippedMessage> Timeline::adopt(const Checkpoint& checkpoint) {
     const View& theirs = checkpoint.committed_state.view;
     const Tally commit_point = checkpoint.committed_state.commit_point.tally;
     const auto knows = [&](const View& ours) { return theirs.number == ours.number; };
+    if (checkpoint.is_dead_end && are_of_two_histories(theirs.number, view().number)) {
+        return {};
+    }
     if (log_.is_provisional() && theirs.number > view().number &&
         (forked_ || is_of_other_history(checkpoint) || has_parted_from(theirs))) {
         start_over_at(checkpoint);

@@ -68,6 +68,10 @@ Duration Width::stretch_at_most() const {
     return saved_.is_known ? stretch_ : std::max(stretch_, stretch_at(steps_for(config_.mesh_size())));
 }
 
+Duration Width::likely_stretch() const {
+    return std::min(stretch_at_most(), (2 * hops() - usual_hops) * hop_time);
+}
+
 bool Width::hear(const Notice& notice) {
     if (!notice.body.empty() || notice.version >= version_limit || notice.version % steps_limit > steps_max ||
         !gossip_store_.post(notice)) {

@@ -28,6 +28,8 @@ public:
     [[nodiscard]] Duration stretch() const { return stretch_; }
     // The same, but until the width is known, as if all nodes stood in one line.
     [[nodiscard]] Duration stretch_at_most() const;
+    // Or as if it were twice what is measured so far, since any two places are joined through a voter.
+    [[nodiscard]] Duration likely_stretch() const;
 
 private:
     using Steps = std::uint64_t;

@@ -142,8 +142,19 @@ Duration ReceiptWriter::note(const Entry& entry, TargetReceipt::Word word) {
                : Duration{};
 }
 
+// Nothing shows that the entries before a skipped gap are those that the mesh has at their indexes.
+void ReceiptWriter::forget_skipped_reports() {
+    const LogIndex first = host_.log.first_index();
+    if (first > 1) {
+        std::erase_if(known_.outcomes,
+                      [first](const EntryOutcome& outcome) { return outcome.index < first; });
+        unposted_ = std::min(unposted_, known_.outcomes.size());
+    }
+}
+
 void ReceiptWriter::on_log_changed(Instant now, const std::function<void(const Entry&)>& on_delivered) {
     take_saved_reports(now);
+    forget_skipped_reports();
     for (const EntryOutcome& outcome : doubted_.take(host_.log)) {
         report(outcome);
     }
@@ -241,7 +252,7 @@ void ReceiptWriter::tell(Instant now, const EntryOutcome& outcome) {
 }
 
 void ReceiptWriter::on_state_changed(Instant now) {
-    if (now < std::exchange(awaits_state_until_, Instant::min())) {
+    if (now < std::exchange(awaits_state_until_, Instant::min()) && !known_.outcomes.empty()) {
         tell(now, known_.outcomes.back());
     }
 }

@@ -64,6 +64,7 @@ private:
     void recover(ByteView record);
     WriteId save();
     void take_saved_reports(Instant now);
+    void forget_skipped_reports();
     void tell(Instant now, const EntryOutcome& outcome);
     // What has no way is owed a flood.
     void send_unicasts(Instant now, const Unicaster& unicast);

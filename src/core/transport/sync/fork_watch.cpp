@@ -1,5 +1,7 @@
 #include "core/transport/sync/fork_watch.h"
 
+#include <xxhash.h>
+
 #include "core/replica/order/pulse.h"
 #include "core/replica/order/view.h"
 
@@ -16,6 +18,10 @@ constexpr Duration standstill_min = 2 * ordering::pulse_gap;
 constexpr Duration pulse_wait = ordering::pulse_gap + 20s;
 // Two sides find each other within this time.
 constexpr Duration meeting_time = 10s;
+constexpr Duration usual_meeting_time = 2s;
+// An order that works has answered a boot with a pulse by then.
+constexpr Duration first_pulse_time = 4s;
+constexpr unsigned voters_hash_bits = 16;
 constexpr unsigned index_order = 12;
 constexpr unsigned seconds_order = 6;
 constexpr unsigned founding_bits = 8;
@@ -30,6 +36,14 @@ LogPosition read_position(BitReader& in, unsigned width) {
     return {in.number(index_order), in.bits(width)};
 }
 
+std::uint16_t hash_of_voters(const Membership& view) {
+    std::uint64_t sum = 0;
+    for (const NodeId voter : view.voter_indexes) {
+        sum += XXH3_64bits_withSeed(nullptr, 0, static_cast<std::uint64_t>(voter));
+    }
+    return static_cast<std::uint16_t>(sum | 1U);
+}
+
 }  // namespace
 
 // The first move may be to an old commit point, from a neighbour's disk. One that passes the time of that
@@ -40,15 +54,17 @@ void ForkWatch::follow_order(Instant now, Stamp mesh_time) {
     set_yielding(yields_ && view.number == present_.view && !order_works(now));
     former_ = view.number == present_.view ? former_ : present_;
     present_ = {view.number, view.lineage, order_.watermarks().commit_point.messages, log_.doubts()};
-    const Stamp commit_point = order_.watermarks().commit_point.through;
-    if (std::exchange(commit_point_, commit_point) < commit_point) {
+    const Tally before = std::exchange(commit_point_, order_.watermarks().commit_point);
+    ordered_ = before.messages < commit_point_.messages ? now : ordered_;
+    if (const Stamp commit_point = commit_point_.through; before.through < commit_point) {
         first_moved_ = first_moved_.value_or(now);
         if (const Instant stamped = now - std::max<Stamp>(mesh_time - commit_point, 0) * stamp_tick;
             stamped > *first_moved_ + stamp_lead_max) {
             const auto awaits_move = [&](const auto& stray) {
                 const std::optional<Instant> since = stray.second.near_since;
-                return since && (!order_works(now) ||
-                                 (worked_ <= *since + meeting_time && stamped > *since + meeting_time));
+                const auto passes = [&](Instant time) { return worked_ <= time && stamped > time; };
+                return since && (!order_works(now) || passes(*since + usual_meeting_time) ||
+                                 passes(*since + meeting_time));
             };
             has_news_ = has_news_ || std::ranges::any_of(strays_, awaits_move);
             worked_ = stamped;
@@ -59,23 +75,44 @@ void ForkWatch::follow_order(Instant now, Stamp mesh_time) {
     }
 }
 
+bool ForkWatch::wants_pulse(Instant now) const {
+    return std::ranges::any_of(strays_, [&](const auto& one) {
+        const NodeId node = one.first;
+        const Stray& stray = one.second;
+        return stray.near_since && stray.has_same_voters && !stray.differs_at &&
+               peer(node).view < present_.view && now > *stray.near_since + usual_meeting_time &&
+               worked_ <= *stray.near_since + meeting_time;
+    });
+}
+
+// If the other's order works, most of this node's voters vote there, so no pulse of its own is to be awaited.
+// Only copies of their cards could do both, and those would have ordered something.
+bool ForkWatch::has_lost_voters_to(Instant now, const Stray& stray) const {
+    return stray.has_same_voters && (!ordered_ || now - *ordered_ > standstill_min) &&
+           now - started_.value_or(now) >= first_pulse_time + 4 * order_.stretch();
+}
+
 // A node that has just started, or come back, has seen no order work, and that does not show that its own
 // stands. While it watches, the other's must move, and its own must miss a pulse.
 void ForkWatch::watch(Instant now, NodeId node, Stray& stray) {
     if (now - stray.heard > stray_memory) {
         stray.near_since.reset();
     }
-    if (!stray.near_since || stray.prevails_until <= *stray.near_since + standstill_min ||
-        now - std::max(*stray.near_since, first_moved_.value_or(Instant::min())) < pulse_wait) {
+    const bool prevails = now < stray.prevails_until && !order_works(now);
+    if (!prevails || !stray.near_since || stray.prevails_until <= *stray.near_since + standstill_min) {
         return;
     }
-    if (now < stray.prevails_until && !order_works(now)) {
-        if (stray.has_other_sitting && !stray.has_other_founding && !stray.differs_at &&
-            stray.tip >= log_.tip().index && peer(node).view > present_.view) {
+    const bool has_missed_pulse =
+        now - std::max(*stray.near_since, first_moved_.value_or(Instant::min())) >= pulse_wait;
+    if (stray.has_other_sitting && !stray.has_other_founding && !stray.differs_at &&
+        stray.tip >= log_.tip().index && peer(node).view > present_.view) {
+        if (stray.agrees_through >= log_.tip().index &&
+            (has_missed_pulse || has_lost_voters_to(now, stray))) {
             set_yielding(true);
-        } else {
-            log_.halt_for(node, stray.differs_at.value_or(log_.tip().index));
+            stray.prevails_until.reset();
         }
+    } else if (has_missed_pulse) {
+        log_.halt_for(node, stray.differs_at.value_or(log_.tip().index));
         stray.prevails_until.reset();
     }
 }
@@ -168,12 +205,26 @@ void ForkWatch::hear_label(Instant now, const Origin& origin) {
     update(now, origin.node, stray);
 }
 
-Match ForkWatch::compare(LogPosition theirs) {
-    const std::optional<LogHash> ours = log_.hash_at(theirs.index);
+Match ForkWatch::compare(NodeId node, LogPosition theirs) const {
+    const std::optional<LogHash> ours = inquiry_.hash_at(node, theirs.index);
     if (!ours) {
         return Match::unknown;
     }
     return *ours == theirs.hash ? Match::same : Match::different;
+}
+
+// It asks the mesh only about a tip that stands, so a stray costs one question.
+Match ForkWatch::compare_objection(NodeId node, const Claim& claim) {
+    if (!claim.objection) {
+        return Match::unknown;
+    }
+    const LogPosition disputed = claim.objection->position;
+    const Match match = compare(node, disputed);
+    if (match == Match::unknown && claim.objection->works_for == Duration{} &&
+        disputed.index == claim.tip.index && disputed.index < log_.tip().index) {
+        inquiry_.ask(node, disputed.index);
+    }
+    return match;
 }
 
 // Only the later view knows both sittings, so the earlier learns of a difference from its objection.
@@ -202,7 +253,7 @@ void ForkWatch::compare_logs(Instant now, const Origin& origin, const Claim& cla
     const Match tips =
         log_.hear_tip(origin.node, {claim.tip.index, unsaid | lowest_bits(claim.tip.hash, tip_hash_bits)});
     const LogPosition disputed = claim.objection.value_or(Objection{}).position;
-    const Match dispute = claim.objection ? compare(disputed) : Match::unknown;
+    const Match dispute = compare_objection(origin.node, claim);
     if (tips == Match::different || dispute == Match::different) {
         stray.differs_at = tips == Match::different ? claim.tip.index : disputed.index;
         stray.boot = origin.boot;
@@ -221,6 +272,9 @@ void ForkWatch::compare_logs(Instant now, const Origin& origin, const Claim& cla
          (is_behind ? tips == Match::same : (tips == Match::same || has_answered) && !order_works(now)))) {
         stray.has_other_view = false;
     }
+    if (tips == Match::same || has_answered) {
+        stray.agrees_through = tips == Match::same ? claim.tip.index : disputed.index;
+    }
     if (dispute == Match::same && is_behind) {
         owed_answers_[origin.node] = disputed;
     }
@@ -235,6 +289,7 @@ void ForkWatch::hear_claim(Instant now, const Origin& origin, const Claim& claim
     Stray stray = known(origin.node);
     peers_[origin.node].view = origin.view;
     stray.tip = claim.tip.index;
+    stray.has_same_voters = claim.objection && claim.objection->voters == hash_of_voters(order_.membership());
     stray.has_other_founding = are_two_foundings(claim.founding, order_.membership().lineage.founding);
     // An order to go on says itself which side is the mesh, and whose logs lead there.
     if (is_apart(origin.node)) {
@@ -258,7 +313,8 @@ void ForkWatch::hear_claim(Instant now, const Origin& origin, const Claim& claim
 }
 
 std::optional<LogPosition> ForkWatch::objection_to(NodeId node) {
-    if (const auto answer = owed_answers_.extract(node); answer && compare(answer.mapped()) == Match::same) {
+    if (const auto answer = owed_answers_.extract(node);
+        answer && compare(node, answer.mapped()) == Match::same) {
         return answer.mapped();
     }
     const Stray stray = known(node);
@@ -266,7 +322,7 @@ std::optional<LogPosition> ForkWatch::objection_to(NodeId node) {
         return std::nullopt;
     }
     const std::optional<LogIndex> index = stray.differs_at;
-    const std::optional<LogHash> hash = index ? log_.hash_at(*index) : std::nullopt;
+    const std::optional<LogHash> hash = index ? inquiry_.hash_at(node, *index) : std::nullopt;
     return index && hash ? LogPosition{*index, *hash} : log_.tip();
 }
 
@@ -292,7 +348,7 @@ ForkWatch::Claim ForkWatch::claim_to(Instant now, NodeId node) {
     if (const std::optional<LogPosition> position = objection_to(node)) {
         const ViewNumber earlier = std::min(peer(node).view, view.number);
         claim.objection = {*position, log_.is_halted() ? Duration{} : works_for(now), earlier,
-                           sitting_at(view.sittings, earlier)};
+                           sitting_at(view.sittings, earlier), hash_of_voters(view)};
     }
     return claim;
 }
@@ -317,6 +373,7 @@ void write_claim(BitWriter& out, const ForkWatch::Claim& claim) {
         out.number(claim.objection->works_for / 1s, seconds_order);
         out.number(claim.objection->view);
         out.bits(static_cast<std::uint64_t>(claim.objection->sitting), sitting_name_bits);
+        out.bits(claim.objection->voters, voters_hash_bits);
     }
 }
 
@@ -329,7 +386,8 @@ ForkWatch::Claim read_claim(BitReader& in) {
             ForkWatch::Objection{read_position(in, hash_bits),
                                  std::chrono::seconds{in.number_up_to(standstill_min / 1s, seconds_order)},
                                  static_cast<ViewNumber>(in.number_up_to(~ViewNumber{0})),
-                                 static_cast<SittingName>(in.bits(sitting_name_bits))};
+                                 static_cast<SittingName>(in.bits(sitting_name_bits)),
+                                 static_cast<std::uint16_t>(in.bits(voters_hash_bits))};
     }
     return claim;
 }

@@ -5,8 +5,7 @@
 #include <utility>
 
 #include "core/base/bits.h"
-#include "core/replica/log/log_feed.h"
-#include "core/replica/order/order_feed.h"
+#include "core/transport/sync/hash_inquiry.h"
 #include "core/wire/frame_cipher.h"
 
 namespace emberline {
@@ -18,17 +17,17 @@ namespace emberline {
 //
 // Which side is the mesh shows in whose order works without the other. A node gives way only if its own order
 // stands and the other's works. It then halts, or starts over if it has delivered nothing. If its view is the
-// earlier, and its log is neither longer nor shown to differ, it yields: it follows the other as if it had
-// merely lagged. Its refill then checks its past, which a peer that lacks those entries cannot.
+// earlier, and its log is shown to lead into the other's, it yields: it follows as if it had merely lagged.
 class ForkWatch {
 public:
     // A shorter log cannot see that it differs from a longer one, so a node that shuns says why. One that is
     // shunned for nothing answers with the same position.
     struct Objection {
-        LogPosition position;   // in its own log
-        Duration works_for{};   // how much longer its order counts as working, if it moves no more
-        ViewNumber view = 0;    // the stray's, or its own if that is earlier
-        SittingName sitting{};  // of its own history, in that view
+        LogPosition position;      // in its own log
+        Duration works_for{};      // how much longer its order counts as working, if it moves no more
+        ViewNumber view = 0;       // the stray's, or its own if that is earlier
+        SittingName sitting{};     // of its own history, in that view
+        std::uint16_t voters = 0;  // a hash of the ids of its present ones
     };
     // What a hello says of its sender's history.
     struct Claim {
@@ -38,14 +37,20 @@ public:
         SittingName sitting{};      // unknown while it yields
     };
 
-    ForkWatch(OrderFeed& order, LogFeed& log)
-        : order_(order), log_(log), commit_point_(order.watermarks().commit_point.through) {}
+    ForkWatch(OrderFeed& order, LogFeed& log, GossipStore& gossip)
+        : order_(order),
+          log_(log),
+          inquiry_(order, log, gossip),
+          commit_point_(order.watermarks().commit_point) {}
 
     // Call it after every event.
     void follow_order(Instant now, Stamp mesh_time);
     // Its badge must be one that the tag vouches for.
     void hear_label(Instant now, const Origin& origin);
     void hear_claim(Instant now, const Origin& origin, const Claim& claim);
+    void hear_notice(const Notice& notice) { inquiry_.hear(notice); }
+    // A stray that may yield waits to see this node's order move, which an idle one seldom does unasked.
+    [[nodiscard]] bool wants_pulse(Instant now) const;
     // For all to hear, so the strays take turns.
     [[nodiscard]] Claim claim(Instant now);
     [[nodiscard]] Claim claim_to(Instant now, NodeId node);
@@ -80,6 +85,8 @@ private:
         bool has_other_view = false;
         std::optional<LogIndex> differs_at;
         LogIndex tip = 0;
+        LogIndex agrees_through = 0;
+        bool has_same_voters = false;
         std::optional<Instant> prevails_until;  // its order works, and would be reason to halt
     };
 
@@ -98,15 +105,18 @@ private:
     [[nodiscard]] Peer peer(NodeId node) const;
     [[nodiscard]] Stray known(NodeId node) const;
     void update(Instant now, NodeId node, Stray stray);
-    [[nodiscard]] Match compare(LogPosition theirs);
+    [[nodiscard]] Match compare(NodeId node, LogPosition theirs) const;
+    [[nodiscard]] Match compare_objection(NodeId node, const Claim& claim);
     void compare_sittings(const Origin& origin, const Claim& claim, Stray& stray);
     void set_yielding(bool yields);
     void compare_logs(Instant now, const Origin& origin, const Claim& claim, Stray& stray);
+    [[nodiscard]] bool has_lost_voters_to(Instant now, const Stray& stray) const;
     void watch(Instant now, NodeId node, Stray& stray);
     [[nodiscard]] std::optional<LogPosition> objection_to(NodeId node);
 
     OrderFeed& order_;
     LogFeed& log_;
+    HashInquiry inquiry_;
     // Each has one place at most for a node of the mesh.
     std::unordered_map<NodeId, Peer> peers_;
     std::map<NodeId, Stray> strays_;
@@ -114,10 +124,11 @@ private:
     std::map<NodeId, LogPosition> owed_answers_;
     Passage present_;
     Passage former_;
-    Stamp commit_point_;
+    Tally commit_point_;
     std::optional<Instant> started_;
     std::optional<Instant> first_moved_;
     std::optional<Instant> worked_;
+    std::optional<Instant> ordered_;  // a message, last
     bool yields_ = false;
     bool has_news_ = false;
 };

@@ -185,6 +185,17 @@ TEST(Receipts, ALateStarterVouchesForNothingBeforeItsFirstIndex) {
     EXPECT_EQ(receipt_in(notice, 51), delivered);
 }
 
+TEST(Receipts, NorDoesItTellWhatItHadReportedOfALogThatMayBeAnother) {
+    Target target;
+    target.deliver(sent_to({gate}));
+    target.report({1, Outcome::done});
+    ASSERT_EQ(receipt_in(target.notices().at(0), 1), done);
+    target.log.log->jump_to({.index = 50, .hash = 1});
+    target.log.log->start_at_present();
+    target.deliver(sent_to({gate}));
+    EXPECT_EQ(receipt_in(target.notices().at(0), 1), unknown);
+}
+
 TEST(Receipts, ATargetWithAnOldDiskOutbidsItsForgottenNoticeOnce) {
     Target target;
     target.deliver(sent_to({gate}));

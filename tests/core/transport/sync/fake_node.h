@@ -49,7 +49,7 @@ public:
     std::vector<Message> heard;
     std::uint64_t waiting = 0;
     bool lacks = false;
-    ForkWatch forks{*this, *this};
+    ForkWatch forks{*this, *this, notices};
 
     [[nodiscard]] const Membership& membership() const override { return view; }
     [[nodiscard]] const Watermarks& watermarks() const override { return known; }

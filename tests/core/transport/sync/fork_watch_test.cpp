@@ -44,7 +44,8 @@ protected:
     Instant now;
     LogRig own;
     testing::FakeNode order{NodeId{1}};
-    ForkWatch watch{order, *own.log};
+    GossipStore gossip;
+    ForkWatch watch{order, *own.log, gossip};
 };
 
 TEST_F(ForkWatchTest, NoClaimHaltsANodeWhoseOrderWorks) {
