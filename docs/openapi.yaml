@@ -24,6 +24,7 @@ paths:
         - {name: urgent, in: query, schema: {type: boolean}, description: "Go ahead of this console's queue, and take its targets away from older queued commands."}
         - {name: targets, in: query, schema: {type: string}, description: "Ids, names and `zone:NAME`, separated by commas: up to 256 units, or one zone of any size."}
         - {name: passed, in: query, schema: {type: string}, description: "From `/v1/held/commands`: what the first console knew of the command."}
+        - {name: claimed_wait_s, in: query, schema: {type: number}, description: "From `/v1/held/commands`: the part of `waited_s` that no console has measured."}
         - {name: subject, in: query, schema: {type: string}, description: What the command is about. A condition is then on this alone.}
         - {name: if_quiet_since, in: query, schema: {type: string}, description: "An entry's cursor or index. The command applies only if no later entry named its subject, or without one its targets."}
         - {name: if_quiet_hash, in: query, schema: {type: string}, description: "With an index, the `hash` of that entry. Refuse the command unless this console has that very entry."}

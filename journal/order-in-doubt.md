@@ -28,4 +28,19 @@ A checksum ties the date to the command's words, so that a new command under an 
 
 ## What is left
 
-Keys of two clocks, or of another program, cannot be compared. Consoles heed the dates and the log does not, so a retry can still follow if its console stamps it before it has read the urgent entry. A third console holds back only an "open", a "stop" or a routine command that it cannot read: the first form lost an urgent "close" to a "lamp on". An urgent first try of over 100 bytes tells no date, since that would cost it a second frame. The fault search makes plain keys, so `may_follow` keeps its excuse.
+Consoles heed the dates and the log does not. So a retry other than "open" or "stop" can still follow, if its console is too far behind to read the urgent entry in time. Waiting on would let a "close" expire for a conflict that is rare.
+
+Heeding every date lost an urgent "close" to a "lamp on". So the date's two spare bits tell whether the entry moves gates or sirens. A long urgent entry tells its date too, though that costs it a signature and a second frame.
+
+## What cannot be told
+
+Each row has two histories that leave every disk, request and entry the same. In the first the command must not follow the urgent one, and in the second it must be sent.
+
+| the console sees | one history | the other |
+| --- | --- | --- |
+| an urgent command, and then one whose `waited_s` reaches back before it | the wait is true | it is only a bound, and the command is new |
+| two plain keys, whose first console is lost or cut off | both are retries, the newer one first | both are new |
+| from a boot that never heard the voters: a command, and then an urgent one that the log has from elsewhere | that entry is a later retry | it is an earlier first try |
+| an undated urgent MQTT command, which lay at the broker while the console took another | it was published after that one | before it |
+
+No rule is right in both, so the choice is only which to lose, and words are all that is left to choose by. The fault search makes plain keys, so `may_follow` excuses the second row.

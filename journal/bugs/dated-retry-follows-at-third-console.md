@@ -4,4 +4,6 @@
 
 **Cause,** as read. A long first try tells no date, and the log knows no kinds.
 
-**Open.** Heeding every date lost a "close"; see [the design](../order-in-doubt.md). `KeyDate.OpenBug*` are expected to fail.
+**Fix.** Every urgent entry with a dated key tells its date, and whether it moves gates or sirens. A retry gives way to a later one that moves the same. See [the design](../order-in-doubt.md).
+
+**Test.** `KeyDate.ALongUrgentFirstTry…` and `KeyDate.AThirdConsoleHoldsBack…`.

@@ -4,4 +4,6 @@
 
 **Cause,** as read. The console goes by the zone's former members. So an urgent one does not wait for the log, and an ended one is named only among the newest 16.
 
-**Open.** No fix has been tried. `Precedence.OpenBugAnUrgentOpenToAZoneAwaitsALogThatMayGiveItTheLaterOnesGate` and `OpenBugAnEndedCommandToAZoneIsNamedHoweverManyEndedSince` are expected to fail.
+**Fix.** An urgent "open" waits for the log if it or a later urgent command has a zone. Ended commands to zones are all named.
+
+**Test.** `Precedence.AnUrgentOpenToAZone…` and `Precedence.AnEndedCommandToAZone…`.

@@ -4,4 +4,6 @@
 
 **Cause,** as read. A passed command overtakes only what came before its earliest time.
 
-**Open.** No fix has been tried. `Precedence.OpenBugAndSoItDoesIfItsWaitIsOverstated` is expected to fail.
+**Fix.** The first console tells which part of the wait was only claimed. The heir goes by the time at which the command reached that console.
+
+**Test.** `Precedence.AndSoItDoesIfItsWaitIsOverstated`.

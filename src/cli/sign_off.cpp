@@ -13,6 +13,7 @@ namespace {
 
 constexpr std::chrono::milliseconds poll_interval{200};
 constexpr std::size_t listed_max = 20;
+constexpr const char* holding_words = "Not signed off. Add --pass-to, --release or --keep.";
 
 struct SignOffOptions {
     NodeTarget node;
@@ -35,6 +36,38 @@ std::vector<nlohmann::json> commands_at(const NodeTarget& node) {
 bool is_open(const nlohmann::json& command) {
     const nlohmann::json& state = command.at("state");
     return state == "saving" || state == "queued" || state == "pending";
+}
+
+// The console itself keeps count only from the request to sign off, which a release may hold up.
+std::set<Ticket> tickets_at_stake(const NodeTarget& node, const nlohmann::json& status) {
+    auto tickets = status.at("dropped_in_sign_off").get<std::set<Ticket>>();
+    for (const nlohmann::json& command : commands_at(node)) {
+        if (is_open(command)) {
+            tickets.insert(command.at("ticket").get<Ticket>());
+        }
+    }
+    return tickets;
+}
+
+bool is_given_up(const nlohmann::json& command) {
+    return !is_open(command) && (command.at("state") != "accepted" || command.at("verdict") == "overridden");
+}
+
+// Whether the console's log has gained a take of its own after that index. It waits for those on their way.
+bool has_taken_since(const NodeTarget& node, LogIndex known) {
+    bool has_taken = false;
+    for (const nlohmann::json& command : commands_at(node)) {
+        if (command.at("state") == "accepted" && command.value("text", "") == "take" &&
+            !command.at("subject").is_null() &&
+            (command.at("index").is_null() || command.at("index") > known)) {
+            const std::string target =
+                fmt::format("/v1/commands/{}?wait=delivered", command.at("ticket").dump());
+            std::ignore =
+                call_node(node.address(), {.method = "GET", .target = target, .patience = patience_max});
+            has_taken = true;
+        }
+    }
+    return has_taken;
 }
 
 bool awaits_a_receipt(const nlohmann::json& command) {
@@ -67,6 +100,7 @@ struct Subjects {
     std::vector<std::string> held;
     std::vector<std::string> handed_over;
     std::string doubt;  // why it cannot tell which it holds
+    LogIndex known_through = 0;
 
     [[nodiscard]] std::string words(bool has_heir) const {
         const auto line = [](std::string_view title, const std::vector<std::string>& names) {
@@ -81,8 +115,10 @@ struct Subjects {
     }
 };
 
-Subjects settle_subjects(const SignOffOptions& options, const ShiftChange& change) {
-    Subjects subjects;
+// It signs the console on again for any that it hands over.
+void settle_subjects(const SignOffOptions& options, const ShiftChange& change, Subjects& subjects) {
+    subjects = {.handed_over = std::move(subjects.handed_over),
+                .known_through = options.node.ask("GET", "/v1/status").at("delivered")};
     std::vector<nlohmann::json> held;
     try {
         held = options.node.ask_lines("/v1/held/subjects", patience_max);
@@ -99,27 +135,33 @@ Subjects settle_subjects(const SignOffOptions& options, const ShiftChange& chang
         }
         (hands_over ? subjects.handed_over : subjects.held).push_back(subject.at("subject"));
     }
-    return subjects;
 }
 
-// A console that could not tell its subjects at first may have caught up since.
-bool may_part(const SignOffOptions& options, const ShiftChange& change, Subjects& subjects) {
-    if (options.keeps || subjects.doubt.empty()) {
-        return true;
+// A console that could not tell its subjects at first may have caught up since, and one whose take was queued
+// holds more. True if it has to sign off anew.
+bool review_subjects(const SignOffOptions& options, const ShiftChange& change, Subjects& subjects) {
+    const std::size_t handed_over = subjects.handed_over.size();
+    const bool is_in_doubt = !subjects.doubt.empty();
+    if (!(is_in_doubt && options.keeps) &&
+        (has_taken_since(options.node, subjects.known_through) || is_in_doubt)) {
+        settle_subjects(options, change, subjects);
     }
-    subjects = settle_subjects({.node = options.node}, change);
-    return subjects.doubt.empty() && subjects.held.empty();
+    return subjects.handed_over.size() > handed_over;
 }
 
 // Once the console is off, nobody can ask it about these.
-std::string add_loose_ends(const NodeTarget& node, ShiftChange& change, nlohmann::json& status) {
-    const auto dropped = status.at("dropped_in_sign_off").get<std::set<Ticket>>();
+std::string add_loose_ends(const NodeTarget& node, const std::set<Ticket>& at_stake, ShiftChange& change,
+                           nlohmann::json& status) {
+    auto dropped = status.at("dropped_in_sign_off").get<std::set<Ticket>>();
     nlohmann::json& passed = status["passed_on"] = nlohmann::json::array();
     nlohmann::json& open = status["not_accepted_yet"] = nlohmann::json::array();
     nlohmann::json& given_up = status["given_up"] = nlohmann::json::array();
     nlohmann::json& awaited = status["awaiting_receipts"] = nlohmann::json::array();
     for (nlohmann::json& command : commands_at(node)) {
         const Ticket ticket = command.at("ticket");
+        if (at_stake.contains(ticket) && is_given_up(command) && dropped.insert(ticket).second) {
+            status.at("dropped_in_sign_off").push_back(ticket);
+        }
         if (dropped.contains(ticket)) {
             change.look_for(command);
         }
@@ -161,9 +203,91 @@ std::string parting_words(const nlohmann::json& status) {
                : words;
 }
 
+class Departure {
+public:
+    Departure(const SignOffOptions& options, Output& output, nlohmann::json status)
+        : options_(options), output_(output), status_(std::move(status)) {}
+
+    ExitCode run() {
+        change_.pass_commands();  // they may expire while a release waits
+        settle_subjects(options_, change_, subjects_);
+        if (!subjects_.held.empty() && !options_.keeps) {
+            status_ = options_.node.ask("GET", "/v1/status");
+            return finish(ExitCode::negative, holding_words);
+        }
+        status_ = options_.node.ask("POST", "/v1/sign-off");
+        for (;;) {
+            change_.pass_commands();
+            if (const std::optional<ExitCode> code = try_to_part()) {
+                return *code;
+            }
+            const std::chrono::duration<double> waited = ShiftChange::Clock::now() - began_;
+            const std::string summary = printable(status_.value("summary", ""));
+            if (waited >= timeout_) {
+                return finish(ExitCode::undecided, "Still signing off. " + summary);
+            }
+            output_.progress(waited / timeout_, summary);
+            std::this_thread::sleep_for(poll_interval);
+            status_ = options_.node.ask("GET", "/v1/status");
+            if (status_.at("signing_off") == false) {
+                return finish(ExitCode::negative,
+                              "Not signed off: this console has restarted, or was signed on again.");
+            }
+        }
+    }
+
+private:
+    std::optional<ExitCode> try_to_part() {
+        const bool is_over = has_left(status_) && !change_.awaits_heir();
+        if (!is_over && !(change_.is_complete() && status_.at("cut_off") == true)) {
+            return std::nullopt;
+        }
+        if (review_subjects(options_, change_, subjects_)) {
+            at_stake_.merge(tickets_at_stake(options_.node, status_));
+            status_ = options_.node.ask("POST", "/v1/sign-off");
+            return std::nullopt;
+        }
+        if (!options_.keeps && (!subjects_.doubt.empty() || !subjects_.held.empty())) {
+            status_["signing_off"] = options_.node.ask("POST", "/v1/sign-on").at("signing_off");
+            return finish(ExitCode::negative,
+                          subjects_.doubt.empty()
+                              ? holding_words
+                              : "Not signed off, since it may hold a subject. Try again, or add --keep.");
+        }
+        if (!is_over) {
+            return finish(
+                ExitCode::ok,
+                "This console is cut off, and the mesh goes on without it. It can be switched off.");
+        }
+        return finish(status_.at("vote_needed") == true ? ExitCode::negative : ExitCode::ok,
+                      parting_words(status_));
+    }
+
+    ExitCode finish(ExitCode code, const std::string& words) {
+        status_["subjects_held"] =
+            subjects_.doubt.empty() ? nlohmann::json(subjects_.held) : nlohmann::json{};
+        status_["subjects_handed_over"] = subjects_.handed_over;
+        const std::string commands = add_loose_ends(options_.node, at_stake_, change_, status_);
+        output_.result(status_, words + subjects_.words(heir_.has_value()) + commands);
+        const auto is_passed = [&](const nlohmann::json& ticket) { return change_.is_passed(ticket); };
+        const bool sent_all = std::ranges::all_of(status_.at("dropped_in_sign_off"), is_passed) &&
+                              status_.at("not_accepted_yet").empty();
+        return code == ExitCode::ok && !sent_all ? ExitCode::negative : code;
+    }
+
+    const SignOffOptions& options_;
+    Output& output_;
+    nlohmann::json status_;
+    std::chrono::duration<double> timeout_{options_.timeout.seconds(slowdown_in(status_))};
+    ShiftChange::Clock::time_point began_ = ShiftChange::Clock::now();
+    std::optional<NodeTarget> heir_ = heir_of(options_);
+    ShiftChange change_{options_.node, heir_ ? &*heir_ : nullptr, timeout_};
+    std::set<Ticket> at_stake_ = tickets_at_stake(options_.node, status_);
+    Subjects subjects_;
+};
+
 ExitCode sign_off(const SignOffOptions& options, Output& output) {
     nlohmann::json status = options.node.ask("GET", "/v1/status");
-    const double timeout_s = options.timeout.seconds(slowdown_in(status));
     if (status.at("role") != "console") {
         throw InputError("that node is a relay, and needs no sign-off");
     }
@@ -172,53 +296,7 @@ ExitCode sign_off(const SignOffOptions& options, Output& output) {
                       "Signed on: this console takes commands again.");
         return ExitCode::ok;
     }
-    const auto began = ShiftChange::Clock::now();
-    const std::optional<NodeTarget> heir = heir_of(options);
-    ShiftChange change{options.node, heir ? &*heir : nullptr, std::chrono::duration<double>{timeout_s}};
-    change.pass_commands();  // they may expire while a release waits
-    Subjects subjects = settle_subjects(options, change);
-    const bool may_leave = subjects.held.empty() || options.keeps;
-    status = may_leave ? options.node.ask("POST", "/v1/sign-off") : options.node.ask("GET", "/v1/status");
-    const auto finish = [&](ExitCode code, const std::string& words) {
-        status["subjects_held"] = subjects.doubt.empty() ? nlohmann::json(subjects.held) : nlohmann::json{};
-        status["subjects_handed_over"] = subjects.handed_over;
-        const std::string commands = add_loose_ends(options.node, change, status);
-        output.result(status, words + subjects.words(heir.has_value()) + commands);
-        const auto is_passed = [&](const nlohmann::json& ticket) { return change.is_passed(ticket); };
-        const bool sent_all = std::ranges::all_of(status.at("dropped_in_sign_off"), is_passed) &&
-                              status.at("not_accepted_yet").empty();
-        return code == ExitCode::ok && !sent_all ? ExitCode::negative : code;
-    };
-    if (!may_leave) {
-        return finish(ExitCode::negative, "Not signed off. Add --pass-to, --release or --keep.");
-    }
-    const auto part = [&](ExitCode code, const std::string& words) {
-        if (may_part(options, change, subjects)) {
-            return finish(code, words);
-        }
-        status["signing_off"] = options.node.ask("POST", "/v1/sign-on").at("signing_off");
-        return finish(ExitCode::negative,
-                      "Not signed off, since it may hold a subject. Try again, or add --keep.");
-    };
-    for (change.pass_commands(); !has_left(status) || change.awaits_heir(); change.pass_commands()) {
-        const std::chrono::duration<double> waited = ShiftChange::Clock::now() - began;
-        const std::string summary = printable(status.value("summary", ""));
-        if (change.is_complete() && status.at("cut_off") == true) {
-            return part(ExitCode::ok,
-                        "This console is cut off, and the mesh goes on without it. It can be switched off.");
-        }
-        if (waited.count() >= timeout_s) {
-            return finish(ExitCode::undecided, "Still signing off. " + summary);
-        }
-        output.progress(waited.count() / timeout_s, summary);
-        std::this_thread::sleep_for(poll_interval);
-        status = options.node.ask("GET", "/v1/status");
-        if (status.at("signing_off") == false) {
-            return finish(ExitCode::negative,
-                          "Not signed off: this console has restarted, or was signed on again.");
-        }
-    }
-    return part(status.at("vote_needed") == true ? ExitCode::negative : ExitCode::ok, parting_words(status));
+    return Departure{options, output, std::move(status)}.run();
 }
 
 }  // namespace

@@ -51,6 +51,28 @@ TEST_F(PassingOn, AStampHoldsLaterCommandsBackUntilTheVotersHaveDroppedItsConsol
     EXPECT_THAT(which_go(), ElementsAre(false, false, true, true));
 }
 
+TEST_F(PassingOn, AZonesSoundHoldsBackNoCommandForItsGates) {
+    give({gate}).submission.addressees = {gate};
+    Submission& sound = give({gate, siren}).submission;
+    sound.urgent = true;
+    sound.addressees = {siren};
+    sound.bystanders = {gate};
+    give({gate});
+    EXPECT_THAT(which_go(), ElementsAre(true, true, true));
+    newest_first.back().submission.retry_key = "own";
+    EXPECT_THAT(which_go(), ElementsAre(false, true, false));
+}
+
+TEST_F(PassingOn, NothingPassesAnUrgentOpenUnlessTheUrgentCloseGoesToo) {
+    Submission& open = give({gate}).submission;
+    open.urgent = open.ends_protection = true;
+    give({gate}).submission.urgent = true;
+    give({gate});
+    EXPECT_THAT(which_go(), ElementsAre(false, true, true));
+    newest_first.at(1).progress.state = CommandState::expired;
+    EXPECT_THAT(which_go(), ElementsAre(false, false));
+}
+
 TEST_F(PassingOn, ALeftoverStaysAndNoBroadcastPassesItOrIsPassed) {
     give({gate}).submitted.reset();
     give({siren});

@@ -18,7 +18,9 @@ def queue(console, text, targets, **options):
 
 
 def begin_to_pass(leaver, heir):
-    assert leaver.mesh.spawn("sign-off", "--data", leaver.data, "--pass-to", heir.data, "--timeout", 0).wait() in (0, 4)
+    # Once it knows that it is cut off, it leaves only with --keep, since it cannot tell its subjects.
+    process = leaver.mesh.spawn("sign-off", "--data", leaver.data, "--pass-to", heir.data, "--keep", "--timeout", 0)
+    assert process.wait() in (0, 4)
 
 
 def test_a_console_does_not_leave_with_a_sector_unless_it_is_told_to(mesh, cli):

@@ -65,12 +65,20 @@ def test_one_that_came_late_in_the_stall_is_live_and_has_its_own_age(lone_consol
     assert entry["age_max_s"] >= 2.2 * SPEED
 
 
-@pytest.mark.parametrize("urgent", ["true", "false"])
-def test_one_between_others_that_only_may_have_expired_is_sent_and_is_not_live(lone_console, urgent):
+def give_between_others(console, expiry_s, options=""):
     def ask_first(link):
-        link.sock.sendall(f"GET /v1/status HTTP/1.1\r\nAuthorization: Bearer {lone_console.token}\r\n\r\n".encode())
+        link.sock.sendall(f"GET /v1/status HTTP/1.1\r\nAuthorization: Bearer {console.token}\r\n\r\n".encode())
 
-    command = give_in_a_stall(lone_console, 2.4, say_goodbye, f"&urgent={urgent}", ask_first)
+    return give_in_a_stall(console, expiry_s, say_goodbye, options, ask_first)
+
+
+@pytest.mark.parametrize("options", ["", "&targets=1"])
+def test_one_between_others_that_expired_in_the_stall_is_not_sent(lone_console, options):
+    assert give_between_others(lone_console, 2, options)["state"] == "expired"
+
+
+def test_an_urgent_one_that_only_may_have_expired_is_sent_and_is_not_live(lone_console):
+    command = give_between_others(lone_console, 2.4, "&urgent=true")
     assert command["state"] == "accepted"
     entry = logged_open(lone_console)
     assert (entry["text"], entry["expired"], entry["age_max_s"]) == ("open", True, None)

@@ -101,8 +101,7 @@ Submission drawn_command(Random& random, std::uint8_t number) {
     if (random.chance(0.8)) {
         command.targets = {gate};
         command.urgent = random.chance(0.2);
-        command.if_quiet_since =
-            !command.urgent && random.chance(0.3) ? std::optional{random.below(number + 1U)} : std::nullopt;
+        command.if_quiet_since = random.chance(0.3) ? std::optional{random.below(number + 1U)} : std::nullopt;
     }
     return command;
 }

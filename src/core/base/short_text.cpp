@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <utf8proc.h>
+#include <xxhash.h>
 
 #include <boost/locale/encoding_utf.hpp>
 #include <boost/locale/utf.hpp>
@@ -48,6 +49,19 @@ std::string plain_name(std::string_view name) {
     const std::string plain = former_name(folded(name));
     const std::string former = former_name(name);
     return plain.size() > short_text_bytes_max && former.size() <= short_text_bytes_max ? former : plain;
+}
+
+std::string subject_name(std::string_view name) {
+    const std::string whole = former_name(folded(name));
+    if (whole.size() <= short_text_bytes_max || former_name(name).size() > short_text_bytes_max) {
+        return plain_name(name);
+    }
+    const std::string ending = fmt::format("~{:08x}", XXH32(whole.data(), whole.size(), 0));
+    std::size_t kept = short_text_bytes_max - ending.size();
+    while (kept > 0 && boost::locale::utf::utf_traits<char>::is_trail(whole.at(kept))) {
+        --kept;
+    }
+    return whole.substr(0, kept) + ending;
 }
 
 std::string name_skeleton(std::string_view name) {

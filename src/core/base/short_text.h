@@ -17,6 +17,8 @@ inline constexpr std::size_t short_text_bytes_max = 32;
 // nor the way that an accent was typed matters in any script. One that only folding would make too long to
 // travel keeps its former_name().
 [[nodiscard]] std::string plain_name(std::string_view name);
+// Likewise, but one that only folding would make too long is cut short, and ends with a hash of the whole.
+[[nodiscard]] std::string subject_name(std::string_view name);
 // The same for all the ways in which a language or a keyboard writes one name. Different words can share one.
 [[nodiscard]] std::string name_skeleton(std::string_view name);
 // As earlier releases spelled it, in bundles and logs that are still in use. They folded only A to Z.

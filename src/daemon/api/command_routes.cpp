@@ -81,6 +81,7 @@ Submission read_submission(const QueryOptions& options, const std::string& body,
         submission.waited = options.seconds("waited_s", expiry_max).value_or(Duration{});
     }
     submission.given_within = options.seconds("given_within_s", expiry_max);
+    submission.claimed_wait = options.seconds("claimed_wait_s", expiry_max).value_or(Duration{});
     submission.key_date =
         date_of_key(plain_key(submission.retry_key), {body, list.value_or(""), submission.urgent});
     if (!targets.zone.empty()) {
@@ -257,10 +258,10 @@ CommandRoutes::Waiter CommandRoutes::read_wait(const QueryOptions& options,
 }
 
 void CommandRoutes::submit(const HttpRequest& request, const ExchangePointer& exchange) {
-    const QueryOptions options{
-        request,
-        {"retry_key", "first_try", "require_proof", "expiry_s", "waited_s", "given_within_s", "urgent",
-         "targets", "passed", "subject", "if_quiet_since", "if_quiet_hash", "handoff", "wait", "timeout_s"}};
+    const QueryOptions options{request,
+                               {"retry_key", "first_try", "require_proof", "expiry_s", "waited_s",
+                                "given_within_s", "urgent", "targets", "passed", "claimed_wait_s", "subject",
+                                "if_quiet_since", "if_quiet_hash", "handoff", "wait", "timeout_s"}};
     Submission submission = read_submission(options, request.body, host_.node(), host_.pace());
     Waiter wanted = read_wait(options, exchange);
     if (wanted.goal == Goal::confirmed && !options.text("targets")) {
@@ -408,7 +409,7 @@ void CommandRoutes::list(const HttpRequest& request, const ExchangePointer& exch
     } else {
         std::vector<CommandReport> newest_first = host_.commands(key ? changes_max : count);
         std::erase_if(newest_first, [&](const CommandReport& report) {
-            return key && report.submission.retry_key != *key;
+            return key && plain_key(report.submission.retry_key) != plain_key(*key);
         });
         std::for_each(newest_first.rbegin(), newest_first.rend(), [&](const CommandReport& report) {
             if (!report.awaits_index || report.progress.state != CommandState::saving) {

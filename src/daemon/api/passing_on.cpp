@@ -2,8 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <functional>
+#include <map>
 #include <ranges>
-#include <set>
 
 #include "bundle/secrets.h"
 #include "core/port/directory.h"
@@ -15,35 +16,34 @@
 namespace emberline {
 namespace {
 
-// The targets of the urgent commands that came after some command.
-struct Claims {
-    std::set<NodeId> possible;
-    std::set<NodeId> sure;
-    std::vector<const Submission*> retriable;  // a client may have put these into the log from elsewhere
+bool contests(const Submission& urgent, const Submission& older) {
+    return urgent.urgent && takes_a_target(urgent, older) && !are_for_other_kinds(urgent, older);
+}
 
-    // The heir would send it after such a one. What may be a "close" must go all the same.
-    [[nodiscard]] bool hold_back(const Submission& urgent) const {
-        return urgent.ends_protection && std::ranges::any_of(retriable, [&](const Submission* later) {
-                   return takes_a_target(*later, urgent) && !leaves_an_addressee(*later, urgent);
-               });
-    }
+// From a routine command it has taken the unit already, and from an urgent one it does once it is logged.
+bool surely_takes(const Submission& urgent, const Submission& older, NodeId unit) {
+    return (urgent.first_try || urgent.retry_key.empty()) && !urgent.if_quiet_since &&
+           urgent.waited == Duration{} && takes_unit(urgent, older, unit) && contests(urgent, older);
+}
 
-    void add(const Submission& urgent) {
-        if (is_uuid(urgent.retry_key)) {
-            retriable.push_back(&urgent);
-        }
-        possible.insert(urgent.targets.begin(), urgent.targets.end());
-        if ((urgent.first_try || urgent.retry_key.empty()) && !urgent.if_quiet_since &&
-            urgent.waited == Duration{}) {
-            sure.insert(urgent.targets.begin(), urgent.targets.end());
-        }
-    }
-};
+// The urgent commands that came after some command.
+using Claims = std::vector<const Submission*>;
+
+// A client may have put the later one into the log from elsewhere, and the heir would send this one after it.
+// An urgent one that may be a "close" must go all the same.
+bool is_claimed(const Submission& older, const Claims& claims) {
+    return std::ranges::any_of(claims, [&](const Submission* later) {
+        return contests(*later, older) &&
+               (!older.urgent || (older.ends_protection && is_uuid(later->retry_key)));
+    });
+}
 
 struct Candidate {
     Passage passage;
     std::vector<NodeId> targets;  // no_node stands for all
     std::vector<NodeId> reach;    // those to which this console could still send it, after another's command
+    const Submission* submission = nullptr;
+    bool needs_new_stamp = false;
 };
 
 bool is_handoff(const Submission& submission) {
@@ -56,15 +56,12 @@ Candidate weigh(const CommandReport& report, const Claims& claims, const Passing
     const Duration waited =
         submission.waited + context.pace.real(context.now - report.submitted.value_or(context.now));
     const bool is_expired = submission.expiry && waited >= *submission.expiry;
-    const bool is_claimed = submission.urgent ? claims.hold_back(submission)
-                                              : std::ranges::any_of(submission.targets, [&](NodeId unit) {
-                                                    return claims.possible.contains(unit);
-                                                });
     const std::array<std::pair<bool, const char*>, 5> obstacles{{
         {!report.submitted || submission.has_unknown_wait || submission.doubtful_wait > Duration{},
          "its age is unknown, as after a restart"},
         {is_expired, "its expiry has passed"},
-        {is_claimed || report.held || report.progress.cancelled_by, "an urgent command came after it"},
+        {is_claimed(submission, claims) || report.held || report.progress.cancelled_by,
+         "an urgent command came after it"},
         {!is_uuid(submission.retry_key), "its retry key is no UUID, so it could count twice"},
         {is_handoff(submission), "a hand-off speaks for the console that sends it"},
     }};
@@ -72,13 +69,54 @@ Candidate weigh(const CommandReport& report, const Claims& claims, const Passing
     Candidate candidate{{report.progress.ticket, obstacle == obstacles.end() ? "" : obstacle->second, waited},
                         submission.targets.empty() ? std::vector{no_node} : submission.targets};
 
-    const bool needs_new_stamp = context.is_dropped || report.progress.state != CommandState::pending;
+    candidate.needs_new_stamp = context.is_dropped || report.progress.state != CommandState::pending;
     std::ranges::copy_if(candidate.targets, std::back_inserter(candidate.reach), [&](NodeId unit) {
-        const bool is_taken = is_claimed && claims.sure.contains(unit);
-        return !needs_new_stamp || (!is_expired && !is_taken);
+        const bool is_taken = !submission.urgent && std::ranges::any_of(claims, [&](const Submission* later) {
+            return surely_takes(*later, submission, unit);
+        });
+        return !candidate.needs_new_stamp || (!is_expired && !is_taken);
     });
+    candidate.submission = &submission;
     return candidate;
 }
+
+// The older commands that may yet come from this console, by unit.
+class Stayers {
+public:
+    void add(const Candidate& stayer) {
+        for (const NodeId unit : stayer.reach) {
+            by_unit_.emplace(unit, &stayer);
+        }
+    }
+
+    [[nodiscard]] bool would_be_passed_by(const Candidate& later) const {
+        const auto is_in_the_way = [&](const auto& stayer) {
+            return !is_taken(later.submission, stayer) &&
+                   takes_unit(*later.submission, *stayer.second->submission, stayer.first) &&
+                   !are_for_other_kinds(*later.submission, *stayer.second->submission);
+        };
+        return std::ranges::any_of(later.targets, [&](NodeId unit) {
+            const auto [first, end] = by_unit_.equal_range(unit);
+            return unit == no_node ? !by_unit_.empty()
+                                   : by_unit_.contains(no_node) || std::any_of(first, end, is_in_the_way);
+        });
+    }
+
+    void note_passing_of(const Candidate& later) {
+        if (later.submission->urgent) {
+            std::erase_if(by_unit_, std::bind_front(is_taken, later.submission));
+        }
+    }
+
+private:
+    static bool is_taken(const Submission* later, const std::pair<const NodeId, const Candidate*>& stayer) {
+        const auto [unit, older] = stayer;
+        return older->needs_new_stamp && surely_takes(*later, *older->submission, unit) &&
+               is_claimed(*older->submission, {later});
+    }
+
+    std::multimap<NodeId, const Candidate*> by_unit_;
+};
 
 std::string targets_of(const Submission& submission) {
     if (!submission.zone.empty()) {
@@ -100,16 +138,13 @@ std::vector<Passage> plan_passing(const std::vector<CommandReport>& newest_first
             candidates.push_back(weigh(report, claims, context));
         }
         if (report.submission.urgent) {
-            claims.add(report.submission);
+            claims.push_back(&report.submission);
         }
     }
     std::vector<Passage> passages;
-    std::set<NodeId> awaited;  // an older command may yet come to these from this console
+    Stayers stayers;
     for (Candidate& candidate : candidates | std::views::reverse) {
-        const bool would_pass = std::ranges::any_of(candidate.targets, [&](NodeId unit) {
-            return unit == no_node ? !awaited.empty() : awaited.contains(unit) || awaited.contains(no_node);
-        });
-        if (would_pass && candidate.passage.stays_because.empty()) {
+        if (candidate.passage.stays_because.empty() && stayers.would_be_passed_by(candidate)) {
             candidate.passage.stays_because = "it would pass an older command that stays";
         }
         if (candidate.passage.stays_because.empty()) {
@@ -118,9 +153,7 @@ std::vector<Passage> plan_passing(const std::vector<CommandReport>& newest_first
         if (candidate.passage.marks.size() > passed_marks_max) {
             candidate.passage.stays_because = "it has overtaken more commands than another console can name";
         }
-        if (!candidate.passage.stays_because.empty()) {
-            awaited.insert(candidate.reach.begin(), candidate.reach.end());
-        }
+        candidate.passage.stays_because.empty() ? stayers.note_passing_of(candidate) : stayers.add(candidate);
         passages.push_back(std::move(candidate.passage));
     }
     return passages;
@@ -134,9 +167,14 @@ std::string retry_query(Submission submission, std::vector<RetryTag> marks, cons
         query += is_wanted ? fmt::format("&{}={}", name, url_encoded(value)) : "";
     };
     add(!submission.targets.empty(), "targets", targets_of(submission));
+    const Duration claimed =
+        submission.passed_marks ? submission.claimed_wait : submission.waited - submission.lay_unread;
+    add(claimed > Duration{}, "claimed_wait_s",
+        fmt::format("{:f}", std::chrono::duration<double>{claimed}.count()));
     submission.passed_marks = std::move(marks);
     query += "&passed=" + key_to_hex(encode_extras(submission));
-    add(!submission.subject.empty(), "subject", submission.subject);
+    add(!submission.subject.empty(), "subject",
+        submission.former_subject.empty() ? submission.subject : submission.former_subject);
     add(submission.if_quiet_since.has_value(), "if_quiet_since", condition);
     add(submission.expiry_travels, "expiry_s",
         submission.expiry ? fmt::format("{:f}", std::chrono::duration<double>{*submission.expiry}.count())

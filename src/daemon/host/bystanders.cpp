@@ -69,8 +69,10 @@ void sort_by_kinds(Submission& submission, const RosterLog& roster) {
     submission.ends_protection = action == "open" || action == "stop";
     const Family meant = family_of_action(action);
     if (meant == Family::none || also_speaks_to_others(submission.payload, meant)) {
+        submission.moves = meant == Family::none ? Moves::unknown : Moves::both;
         return;
     }
+    submission.moves = meant == Family::barrier ? Moves::gates : Moves::sirens;
     std::ranges::sort(units);
     CommandUpdate progress;
     for (const NodeId unit : units) {

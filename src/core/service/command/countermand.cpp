@@ -71,14 +71,15 @@ TryMark yielding_mark(TryMark mark, Yields when) {
 }
 
 std::pair<Stamp, Stamp> given_between(const Entry& entry) {
+    const Stamp lead = entry.lead.value_or(ordering::usual_lead_max);
     if (entry.waited_s == waited_unknown) {
-        return {0, entry.stamp};
+        const Stamp longest = std::chrono::seconds{entry.long_wait_s.value_or(0)} / stamp_tick + lead;
+        return {entry.long_wait_s ? entry.stamp - longest : 0, entry.stamp};
     }
     const auto before = [&](int seconds) {
         return entry.stamp - std::chrono::seconds{std::max(seconds, 0)} / stamp_tick;
     };
-    return {before(entry.waited_s) - entry.lead.value_or(ordering::usual_lead_max),
-            before(entry.waited_s - 1)};
+    return {before(entry.waited_s) - lead, before(entry.waited_s - 1)};
 }
 
 bool yields_to(const Entry& entry, const Entry& other, Yields when) {

@@ -51,17 +51,21 @@ std::optional<KeyDate> date_of_key(std::string_view key, const KeyedWords& words
     return dated_key(date, words, number(19, 26)) == key ? std::optional{date} : std::nullopt;
 }
 
-std::array<TryMark, 2> dating_marks(KeyDate date) {
+std::array<TryMark, 2> dating_marks(KeyDate date, Moves moves) {
     const TryMark clock = mark_of({dating_seed << key_clock_bits | date.clock}, {});
-    return {clock, clock ^ (date.ms + 1)};
+    return {clock, clock ^ (static_cast<TryMark>(moves) << key_ms_bits | date.ms)};
 }
 
-bool was_given_after(const Entry& urgent, KeyDate date) {
+std::optional<Moves> given_after(const Entry& urgent, KeyDate date) {
     const TryMark clock = dating_marks(date).front();
     const auto is_later = [&](TryMark first, TryMark second) {
-        return first == clock && (first ^ second) > date.ms + 1;
+        return first == clock && lowest_bits(first ^ second, key_ms_bits) > date.ms;
     };
-    return std::ranges::adjacent_find(urgent.overtaken, is_later) != urgent.overtaken.end();
+    const auto marks = std::ranges::adjacent_find(urgent.overtaken, is_later);
+    if (marks == urgent.overtaken.end()) {
+        return std::nullopt;
+    }
+    return static_cast<Moves>((clock ^ *std::next(marks)) >> key_ms_bits);
 }
 
 }  // namespace emberline

@@ -23,12 +23,13 @@ std::vector<TryMark> marks_in(const Entry& entry) {
     return entry.overtaken.empty() ? marks_in_list(entry.payload) : entry.overtaken;
 }
 
-// A forger can copy a tag, so the rest must match too.
+// A forger can copy a tag, so the rest must match too. But a retry may have read its condition anew.
 bool have_same_words(const Entry& one, const Entry& other) {
     const auto zone_of = [](const Entry& entry) { return entry.zone ? entry.zone->name : ""; };
-    return one.payload == other.payload && one.if_quiet_since == other.if_quiet_since &&
+    return one.payload == other.payload &&
+           one.if_quiet_since.has_value() == other.if_quiet_since.has_value() &&
            zone_of(one) == zone_of(other) && one.targets.empty() == other.targets.empty() &&
-           (one.subject == other.subject || plain_name(one.subject) == plain_name(other.subject));
+           (one.subject == other.subject || subject_name(one.subject) == subject_name(other.subject));
 }
 
 // Anyone with the mesh's key can unpack a signed broadcast into one that is too long to need a signature.
@@ -215,7 +216,7 @@ std::vector<Entry> Repeats::urgent_since(KeyDate date) const {
     for (const LogIndex index : index_.find(dating_marks(date).front(), log_.judged.index + 1)) {
         const std::optional<StoredEntry> stored = read_(index);
         if (Entry urgent = stored ? open_entry(index, *stored) : Entry{};
-            was_given_after(urgent, date) && urgent.proof.kind != ProofKind::macs &&
+            given_after(urgent, date) && urgent.proof.kind != ProofKind::macs &&
             if_sound(urgent, Kind::logged) == Kind::logged) {
             found.push_back(std::move(urgent));
         }

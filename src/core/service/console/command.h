@@ -76,9 +76,16 @@ struct Submission {
     std::vector<NodeId> addressees;
     std::vector<NodeId> bystanders;
     bool ends_protection = false;  // by its words too: "open" or "stop", which a doubt may cost its turn
+    Moves moves = Moves::unknown;
     std::optional<KeyDate> key_date;
     std::optional<Duration> arrived;  // on its host's own clock, which orders requests more exactly
+    Duration claimed_wait{};  // if it was passed on: the part of `waited` that no console has measured
 };
+
+// As "close" and "sound" do.
+inline bool begins_protection(const Submission& submission) {
+    return submission.moves != Moves::unknown && !submission.ends_protection;
+}
 
 enum class CommandState : std::uint8_t {
     saving,     // not yet on the console's disk
@@ -169,9 +176,11 @@ enum class Refusal : std::uint8_t {
     signed_off,
     past_log,  // its condition names an index that this console has not reached
     revoked,
+    key_reused,  // by a try with another condition
 };
-inline constexpr std::array<std::string_view, 8> refusal_names{
-    "not_a_console", "invalid", "queue_full", "disk_failing", "halted", "signed_off", "past_log", "revoked"};
+inline constexpr std::array<std::string_view, 9> refusal_names{"not_a_console", "invalid", "queue_full",
+                                                               "disk_failing",  "halted",  "signed_off",
+                                                               "past_log",      "revoked", "key_reused"};
 
 struct SubmitResult {
     std::optional<Refusal> refusal;

@@ -314,6 +314,14 @@ const BookedCommand* CommandBook::find_retry(const Submission& submission) const
     return newest;
 }
 
+bool CommandBook::has_other_condition_for(const Submission& submission) const {
+    const auto stands = [&](const BookedCommand* command) {
+        return command->progress.state <= CommandState::accepted &&
+               has_condition_read_anew(command->submission, submission);
+    };
+    return std::ranges::any_of(all_with(by_retry_key_, plain_key(submission.retry_key)), stands);
+}
+
 std::vector<BookedCommand*> CommandBook::find_stamped(Stamp stamp) const {
     return all_with(by_stamp_, stamp);
 }

@@ -23,6 +23,7 @@ struct BookedCommand : CommandRecord {
     std::optional<Admissions::Moment> offered;  // when another console was last given a try of it
     // An entry with no tag may be this command's. That is so of any whose doubt is older than this boot.
     bool has_lookalike = false;
+    bool may_yield = false;        // so its stamp does not keep another try from following a later urgent one
     std::set<TryMark> overtaken;   // by this one, which is urgent
     std::size_t marks_listed = 0;  // how many of those it has put into lists
 };
@@ -49,6 +50,8 @@ public:
 
     [[nodiscard]] BookedCommand* find(Ticket ticket) const;
     [[nodiscard]] const BookedCommand* find_retry(const Submission& submission) const;  // the newest
+    // One that is open or accepted differs from it only in the index of its condition.
+    [[nodiscard]] bool has_other_condition_for(const Submission& submission) const;
     [[nodiscard]] std::vector<BookedCommand*> find_stamped(Stamp stamp) const;
     [[nodiscard]] std::map<std::uint64_t, BookedCommand>& by_sequence() { return commands_; }
     [[nodiscard]] const std::map<std::uint64_t, BookedCommand>& by_sequence() const { return commands_; }

@@ -11,6 +11,7 @@ namespace emberline {
 namespace {
 
 constexpr unsigned receipt_bits = 2;
+constexpr unsigned moves_bits = 2;
 // A sequence that cannot be. What disk format 4 has added follows it, and then the true one.
 constexpr std::uint64_t format_4_mark = ticket_max + 1;
 constexpr std::uint64_t extras_mark = ticket_max + 2;      // likewise, before that
@@ -303,6 +304,7 @@ Bytes encode_precedence(const CommandRecord& record) {
         out.bits(date->clock, key_clock_bits);
         out.bits(date->ms, key_ms_bits);
     }
+    out.bits(static_cast<std::uint64_t>(record.submission.moves), moves_bits);
     return std::move(out).take();
 }
 
@@ -323,6 +325,9 @@ bool decode_precedence(ByteView bytes, CommandRecord& record) {
     if (in.flag()) {
         record.submission.key_date =
             KeyDate{static_cast<std::uint32_t>(in.bits(key_clock_bits)), in.bits(key_ms_bits)};
+    }
+    if (in.bits_left() >= moves_bits) {
+        record.submission.moves = static_cast<Moves>(in.bits(moves_bits));
     }
     return in.ok();
 }

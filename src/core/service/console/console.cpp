@@ -15,9 +15,12 @@ bool is_unplaced(const BookedCommand& command) {
     return !command.progress.index && (command.progress.state != CommandState::accepted || !command.id);
 }
 
-// Its names may have meant units then.
+// Its names may have meant units then. An id that cannot be never did.
 bool may_have_been_sent(Submission submission) {
     if (!submission.address_fault.empty() && submission.targets.empty()) {
+        if (submission.zone.empty() && !goes_by_names(submission)) {
+            return false;
+        }
         submission.targets = {NodeId{1}};
     }
     return !submission_fault(submission);
@@ -164,6 +167,12 @@ std::optional<SubmitResult> Console::answer_retry(Instant now, const Submission&
                 Refusal::disk_failing,
                 fmt::format("this retry key may belong to entry {}, which is being refilled", earlier.index));
         }
+        if (booked == nullptr && has_other_condition(submission, earlier)) {
+            return refused(Refusal::key_reused,
+                           "this command was given under this retry key before, with another condition, and "
+                           "may have been carried out. "
+                           "Retry it with that condition, or give a new command a new key");
+        }
         if (earlier.kind == EarlierTry::Kind::logged ||
             (earlier.kind == EarlierTry::Kind::cancelled && !has_failed && !endings_.find(submission) &&
              !queue_.log_leaves_a_target(submission))) {
@@ -179,10 +188,23 @@ std::optional<SubmitResult> Console::answer_retry(Instant now, const Submission&
     return booked != nullptr ? repeated(*booked) : recall_ending(now, submission);
 }
 
+// The log would count it as a repeat, but its client may mean a new command, and must not hear of success.
+bool Console::has_other_condition(const Submission& retry, const EarlierTry& earlier) const {
+    const std::optional<StoredEntry> first = retry.if_quiet_since && earlier.kind == EarlierTry::Kind::logged
+                                                 ? log_.read(earlier.index)
+                                                 : std::nullopt;
+    return !retry.passed_marks &&
+           (first ? open_entry(earlier.index, *first).if_quiet_since != retry.if_quiet_since
+                  : book_.has_other_condition_for(retry));
+}
+
 std::optional<SubmitResult> Console::recall_ending(Instant now, const Submission& retry) {
+    if (!may_have_been_sent(retry)) {
+        return std::nullopt;
+    }
     std::optional<CommandEnding> ending = endings_.find(retry);
     ending = ending ? ending : former_ending(endings_, retry);
-    if (!ending || !may_have_been_sent(retry)) {
+    if (!ending) {
         return std::nullopt;
     }
     BookedCommand& command = book_.add(now, retry);
@@ -230,8 +252,10 @@ void Console::on_own_entry(LogIndex index, const StoredEntry& stored) {
                                 !try_tag_of(entry).value_or(TryTag{}).is_checked;
     const bool is_news =
         is_judged && !std::exchange(stays_unjudged ? command->seems_new : command->is_judged, true);
-    if (!log_.state.gaps.empty() &&
-        (is_first_try(*command) || (!is_uuid(command->submission.retry_key) && queue_.knows_own_entries()))) {
+    // Even a first try may prove a repeat, if its retry at another console was the faster.
+    const bool is_only_try =
+        !try_tag_of(entry) || (!is_uuid(command->submission.retry_key) && queue_.knows_own_entries());
+    if (!log_.state.gaps.empty() && is_only_try) {
         command->seems_new = true;
     }
     if (!stored.repeat_of) {

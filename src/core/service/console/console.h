@@ -36,6 +36,7 @@ public:
     [[nodiscard]] std::optional<Instant> next_deadline() const { return queue_.next_deadline(); }
 
 private:
+    [[nodiscard]] bool has_other_condition(const Submission& retry, const EarlierTry& earlier) const;
     [[nodiscard]] std::optional<SubmitResult> answer_retry(Instant now, const Submission& submission);
     [[nodiscard]] std::optional<SubmitResult> recall_ending(Instant now, const Submission& retry);
     [[nodiscard]] std::optional<SubmitResult> check(const Submission& submission) const;

@@ -52,7 +52,8 @@ bool Deduplicator::is_entry_of(const CommandRecord& command, const Entry& entry)
         return false;
     }
     if (const std::optional<TryTag> tag = try_tag_of(entry)) {
-        return have_same_hash(*tag, tag_of(command));
+        return have_same_hash(*tag, tag_of(command)) ||
+               have_same_hash(*tag, tag_of_format_4(command.submission, self_, command.progress.ticket));
     }
     return !entry.retry_tag || std::ranges::count(former_tags_of(command.submission, command.progress.ticket),
                                                   *entry.retry_tag) > 0;
@@ -71,8 +72,19 @@ std::vector<Entry> Deduplicator::countermands_of(const CommandRecord& command) c
 }
 
 EarlierTry Deduplicator::earlier_try(const CommandRecord& command, const Entry* clear) const {
+    TryTag tag = tag_of(command);
+    const EarlierTry earlier = try_with_tag(command, tag, clear);
+    if (earlier.kind == Kind::logged || command.submission.if_quiet_since.value_or(0) == 0) {
+        return earlier;
+    }
+    tag.hash = tag_of_format_4(command.submission, self_, command.progress.ticket).hash;
+    const EarlierTry former = try_with_tag(command, tag, clear);
+    return former.kind == Kind::cancelled || former.index > 0 ? former : earlier;
+}
+
+EarlierTry Deduplicator::try_with_tag(const CommandRecord& command, const TryTag& tag,
+                                      const Entry* clear) const {
     const Submission& submission = command.submission;
-    const TryTag tag = tag_of(command);
     const EarlierTry former = former_try(command);
     if (former.kind == Kind::logged || former.kind == Kind::not_yet) {
         return former;

@@ -37,6 +37,8 @@ public:
     [[nodiscard]] bool is_entry_of(const CommandRecord& command, const Entry& entry) const;
 
 private:
+    [[nodiscard]] EarlierTry try_with_tag(const CommandRecord& command, const TryTag& tag,
+                                          const Entry* clear) const;
     [[nodiscard]] LogIndex try_under_former_names(const CommandRecord& command) const;
     [[nodiscard]] bool may_decide(const Entry& entry, const Submission& retry) const;
     [[nodiscard]] EarlierTry find(std::uint64_t hash, const std::function<bool(const Entry&)>& is_try) const;

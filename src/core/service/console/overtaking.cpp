@@ -14,21 +14,30 @@ namespace {
 // These leave half of an entry's marks to its own countermand.
 constexpr std::size_t clearances_max = 24;
 constexpr std::size_t yielding_marks_max = 8;
-// Of commands that had ended before the urgent one came, and share no target with it. After an overload there
-// are thousands, and each urgent command would wait for its lists of them.
+// Of commands that had ended before the urgent one came, and share no target with it, nor can by a change of
+// zones. After an overload there are thousands, and each urgent command would wait for its lists of them.
 constexpr std::size_t ended_and_passed_max = 16;
 
 constexpr std::size_t dating_room_min = 8;
 
-// Marks need a signature, which would cost a long first try a second frame.
-bool tells_date(const Submission& submission) {
-    constexpr std::size_t payload_bytes_max = 100;
-    return submission.urgent && submission.key_date && !submission.targets.empty() &&
-           (!submission.first_try || submission.payload.size() <= payload_bytes_max);
+void tell_date(const Submission& own, Entry& entry) {
+    if (own.urgent && own.key_date && !own.targets.empty() && room_for_marks(entry) > dating_room_min) {
+        std::ranges::copy(dating_marks(*own.key_date, own.moves), std::back_inserter(entry.overtaken));
+    }
 }
 
 bool is_to_zone(const CommandRecord& command) {
     return !command.submission.zone.empty();
+}
+
+bool names_a_zone(const CommandRecord& command) {
+    return is_to_zone(command) || command.submission.named_units;
+}
+
+// The log knows no topics, so what may be a "close" gives way only to a command that moves the same.
+bool gives_way_by_date(const Submission& retry, Moves later) {
+    return retry.ends_protection || (retry.moves == later && later != Moves::both) ||
+           (retry.moves == Moves::unknown && !retry.urgent);
 }
 
 // Another try of it goes by the roster of its own time.
@@ -49,6 +58,17 @@ bool binds(const Passer& passer, const BookedCommand& command) {
     const bool is_ahead = state == CommandState::pending || state == CommandState::accepted ||
                           (!is_settled(state) && urgent.sequence < command.sequence);
     return passer.index || (is_ahead && urgent.claim >= Claim::standing);
+}
+
+// Nothing if only their entries' times can tell, and its own may be far off.
+std::optional<Yields> how_to_yield(const BookedCommand& command, const BookedCommand& later) {
+    const Submission& own = command.submission;
+    if (is_first_try(later) || own.ends_protection ||
+        is_earlier(own.key_date, later.submission.key_date).has_value()) {
+        return Yields::unless_earlier;
+    }
+    const bool is_timed = command.submitted && !own.has_unknown_wait && own.waited <= own.lay_unread;
+    return is_timed ? std::optional{Yields::if_later} : std::nullopt;
 }
 
 // If a countermand has voided its entry, what is left of it may still come.
@@ -237,12 +257,16 @@ std::vector<Entry> Overtaker::logged_countermands(const CommandRecord& command,
     return countermands;
 }
 
+std::vector<NodeId> Overtaker::units_of(const Entry& countermand) const {
+    return countermand.zone ? log_.members(countermand) : countermand.targets;
+}
+
 bool Overtaker::take_units(CommandRecord& command, const std::vector<Entry>& countermands) const {
     return std::ranges::all_of(countermands, [&](const Entry& countermand) {
         if (countermand.zone && !log_.knows_members(countermand)) {
             return false;
         }
-        const std::vector<NodeId> units = countermand.zone ? log_.members(countermand) : countermand.targets;
+        const std::vector<NodeId> units = units_of(countermand);
         return cancel_targets(command, [&](NodeId unit) { return std::ranges::count(units, unit) > 0; });
     });
 }
@@ -263,14 +287,13 @@ void Overtaker::note_taken_by_log(CommandRecord& command) const {
 
 std::vector<Entry> Overtaker::later_by_date(const CommandRecord& command) const {
     const Submission& own = command.submission;
-    // The log knows neither kinds nor topics, so what may be a "close" is not held back by it.
-    const bool heeds_log = own.ends_protection || (own.addressees.empty() && !own.urgent);
-    if (!own.key_date || is_first_try(command) || !heeds_log) {
+    if (!own.key_date || is_first_try(command)) {
         return {};
     }
     std::vector<Entry> later = log_.repeats.urgent_since(*own.key_date);
     std::erase_if(later, [&](const Entry& urgent) {
-        return urgent.verdict == Verdict::overridden || (urgent.zone && !log_.knows_members(urgent));
+        return !gives_way_by_date(own, given_after(urgent, *own.key_date).value()) ||
+               urgent.verdict == Verdict::overridden || (urgent.zone && !log_.knows_members(urgent));
     });
     return later;
 }
@@ -290,13 +313,26 @@ bool Overtaker::make_way(BookedCommand& command) {
             book_.save(command);
         }
     }
-    if (const std::vector<Entry> later = later_by_date(command); !later.empty()) {
-        if (!take_units(command, later)) {
+    for (Entry& later : later_by_date(command)) {
+        const std::vector<Receipt> before = command.progress.receipts;
+        const bool has_some_left = take_units(command, {later});
+        if (command.progress.receipts == before) {
+            continue;
+        }
+        std::set<TryMark> marks;
+        tries_.add_marks(command, marks);
+        later.overtaken.assign(marks.begin(), marks.end());
+        owed_by_date_.push_back(std::move(later));
+        if (!has_some_left) {
             return false;
         }
         book_.save(command);
     }
     return true;
+}
+
+std::vector<Entry> Overtaker::take_owed_by_date() {
+    return std::exchange(owed_by_date_, {});
 }
 
 std::vector<Passer> Overtaker::rivals_of(const BookedCommand& command) const {
@@ -318,29 +354,46 @@ bool Overtaker::awaits_later_urgent(const BookedCommand& command, bool has_read_
     if (has_read_log) {  // one that went ahead may yet prove a retry
         return std::ranges::any_of(open_ | std::views::values, [&](Ticket claim) {
             const BookedCommand* const later = book_.find(claim);
-            return later != nullptr && later->claim == Claim::undecided && later->id &&
-                   later->sequence > command.sequence &&
+            return later != nullptr && later->claim == Claim::undecided &&
+                   (later->sequence > command.sequence
+                        ? later->id.has_value()
+                        : precedence_.is_older(command, precedence_.passer(*later))) &&
                    takes_a_target(later->submission, command.submission);
         });
     }
+    // The unread part may have changed the zones.
+    const auto may_be_rival = [&](const Passer& later) {
+        return has_key(later.urgent) && !binds(later, command) &&
+               (is_to_zone(command) || is_to_zone(later.urgent));
+    };
+    if (command.submission.ends_protection &&
+        std::ranges::any_of(precedence_.passers_of(command), may_be_rival)) {
+        return true;
+    }
+    return !can_yield_to_all(command) || std::ranges::any_of(rivals_of(command), [&](const Passer& rival) {
+        return is_patient || is_to_zone(command) ||
+               !std::ranges::includes(rival.urgent.submission.targets, remaining_targets(command));
+    });
+}
+
+bool Overtaker::can_yield_to_all(const BookedCommand& command) const {
     const std::vector<Passer> rivals = rivals_of(command);
-    return rivals.size() > yielding_marks_max || std::ranges::any_of(rivals, [&](const Passer& rival) {
-               return is_patient || is_to_zone(command) ||
-                      !std::ranges::includes(rival.urgent.submission.targets, remaining_targets(command));
-           });
+    const auto can_yield = [&](const Passer& rival) {
+        return how_to_yield(command, rival.urgent).has_value();
+    };
+    return rivals.size() <= yielding_marks_max &&
+           (begins_protection(command.submission) || std::ranges::all_of(rivals, can_yield));
 }
 
 std::vector<TryMark> Overtaker::yielding_marks(const BookedCommand& command) const {
     std::vector<TryMark> marks;
     for (const Passer& rival : rivals_of(command) | std::views::take(yielding_marks_max)) {
         const BookedCommand& later = rival.urgent;
-        const bool is_sure = is_first_try(later) || command.submission.ends_protection ||
-                             is_earlier(command.submission.key_date, later.submission.key_date).has_value();
-        if (!is_sure && command.submission.waited > command.submission.lay_unread) {
-            continue;  // its entry may make it look older than it is
+        const std::optional<Yields> when = how_to_yield(command, later);
+        if (when || !begins_protection(command.submission)) {
+            marks.push_back(yielding_mark(mark_of(shortened(tries_.tag_of(later)), later.submission.payload),
+                                          when.value_or(Yields::unless_earlier)));
         }
-        marks.push_back(yielding_mark(mark_of(shortened(tries_.tag_of(later)), later.submission.payload),
-                                      is_sure ? Yields::unless_earlier : Yields::if_later));
     }
     return marks;
 }
@@ -368,8 +421,14 @@ bool Overtaker::keep_clear(BookedCommand& command, Entry& entry) const {
     if (const std::vector<Entry> logged = logged_countermands(command, passers); !logged.empty()) {
         CommandRecord rest = static_cast<const CommandRecord&>(command);
         for (const Entry& countermand : take_units(rest, logged) ? logged : std::vector<Entry>{}) {
-            note_strangers(countermand.zone ? log_.members(countermand) : countermand.targets);
+            note_strangers(units_of(countermand));
             clearances.insert(clearance_of(countermand));
+        }
+    }
+    for (const Entry& later : later_by_date(command)) {
+        const std::vector<NodeId> units = units_of(later);
+        if (std::ranges::find_first_of(units, command.submission.targets) != units.end()) {
+            clearances.insert(clearance_of(later));  // its countermand is on its way
         }
     }
     if (entry.zone && !strangers.empty()) {
@@ -381,13 +440,11 @@ bool Overtaker::keep_clear(BookedCommand& command, Entry& entry) const {
         return false;
     }
     entry.overtaken = yielding_marks(command);
+    command.may_yield = !entry.overtaken.empty();
     if (has_key(command) && clearances.size() <= std::min(clearances_max, room_for_marks(entry))) {
         entry.overtaken.insert(entry.overtaken.end(), clearances.begin(), clearances.end());
     }
-    if (const Submission& own = command.submission;
-        tells_date(own) && room_for_marks(entry) > dating_room_min) {
-        std::ranges::copy(dating_marks(own.key_date.value()), std::back_inserter(entry.overtaken));
-    }
+    tell_date(command.submission, entry);
     return true;
 }
 
@@ -422,7 +479,8 @@ std::set<TryMark> Overtaker::marks_of(const BookedCommand& urgent, Naming naming
         };
         const bool is_stamped =
             state == CommandState::pending || (state == CommandState::accepted && !command.progress.index);
-        if (!has_key(command) || is_in_log(command) || (naming == Naming::unstamped && is_stamped) ||
+        if (!has_key(command) || is_in_log(command) ||
+            (naming == Naming::unstamped && is_stamped && !command.may_yield) ||
             (naming == Naming::overtaken && (ended_before(urgent) || command.submission.urgent)) ||
             !precedence_.is_older(command, passer) ||
             (cover && ended_before(cover->urgent) && precedence_.is_older(command, *cover))) {
@@ -436,8 +494,8 @@ std::set<TryMark> Overtaker::marks_of(const BookedCommand& urgent, Naming naming
         }
         if (takes_a_target(urgent.submission, command.submission)) {
             tries_.add_marks(command, marks);
-        } else if (may_come_to_share(command, urgent) &&
-                   (!ended_before(urgent) || ++ended_and_passed <= ended_and_passed_max)) {
+        } else if (may_come_to_share(command, urgent) && (!ended_before(urgent) || names_a_zone(command) ||
+                                                          ++ended_and_passed <= ended_and_passed_max)) {
             tries_.add_passing_marks(command, marks);
         }
     }

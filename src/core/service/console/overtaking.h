@@ -28,6 +28,8 @@ public:
     // Takes from it what the standing claims and the log's countermands do. False if the former leave
     // nothing.
     [[nodiscard]] bool make_way(BookedCommand& command);
+    // The countermands of what make_way() has taken by the keys' dates. Another console may hold a try of it.
+    [[nodiscard]] std::vector<Entry> take_owed_by_date();
     // Whether the log's countermands leave anything of it.
     [[nodiscard]] bool log_leaves_a_target(CommandRecord command) const;
     // For one that the log has cancelled. Its receipts say so only where a countermand is known to reach.
@@ -38,6 +40,7 @@ public:
     // The log can only void it whole, so without patience it waits only if that would be too much.
     [[nodiscard]] bool awaits_later_urgent(const BookedCommand& command, bool has_read_log,
                                            bool is_patient) const;
+    [[nodiscard]] bool can_yield_to_all(const BookedCommand& command) const;
     // Keeps the entry from the units and zones of the urgent commands that passed it. False, and the command
     // loses all its targets, if it has no room for that.
     [[nodiscard]] bool keep_clear(BookedCommand& command, Entry& entry) const;
@@ -67,6 +70,7 @@ private:
     // The urgent entries that its client gave after it, by their keys' dates. The log does not judge by
     // those.
     [[nodiscard]] std::vector<Entry> later_by_date(const CommandRecord& command) const;
+    [[nodiscard]] std::vector<NodeId> units_of(const Entry& countermand) const;
     // False if nothing is left of it.
     [[nodiscard]] bool take_units(CommandRecord& command, const std::vector<Entry>& countermands) const;
     [[nodiscard]] bool take_targets(BookedCommand& command, Ticket urgent_ticket);
@@ -79,6 +83,7 @@ private:
     Precedence precedence_{book_, line_, log_, tries_};
     std::map<std::uint64_t, Ticket> open_;  // by sequence
     std::deque<Ticket> dormant_;
+    std::vector<Entry> owed_by_date_;
     LogIndex woken_at_ = 0;
 };
 

@@ -5,6 +5,7 @@
 #include "core/service/command/command_pack.h"
 #include "core/service/command/compression.h"
 #include "core/service/command/countermand.h"
+#include "core/service/console/tagging.h"
 
 namespace emberline {
 
@@ -93,8 +94,11 @@ bool Packer::add(std::vector<Entry>& message, Entry entry, const BookedCommand& 
                  Stamp stamp) const {
     date(entry, command, leaves, std::max<Stamp>(stamp - mesh_time_at(leaves), 0));
     // Units that such an entry does not name must know whether it counts.
-    const bool is_signed = command.submission.demands_proof || !entry.overtaken.empty() ||
-                           try_tag_of(entry).value_or(TryTag{}).is_remainder ||
+    // An older urgent entry may yield to a retry, since the console that made it has another try.
+    const bool may_be_yielded_to = command.submission.urgent && !command.submission.targets.empty() &&
+                                   !is_first_try(command) && is_uuid(command.submission.retry_key);
+    const bool is_signed = command.submission.demands_proof || may_be_yielded_to ||
+                           !entry.overtaken.empty() || try_tag_of(entry).value_or(TryTag{}).is_remainder ||
                            is_lone_countermand(entry.payload);
     // In this order, since only payloads of certain lengths are looked for under a short tag.
     fit_tag(entry, is_signed);

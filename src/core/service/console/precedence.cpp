@@ -34,7 +34,17 @@ bool has(const std::vector<NodeId>& units, NodeId unit) {
     return std::ranges::binary_search(units, unit);
 }
 
-// They meet only at units for which one of the two is not meant.
+// A gate may heed its zone's "stop" too, but that is no reason to keep a "close" from it.
+bool leaves(const Submission& one, const Submission& other, NodeId unit) {
+    const bool is_by_zone = !one.zone.empty() || (one.named_units && !has(*one.named_units, unit));
+    const bool is_for_others = is_by_zone && begins_protection(other) && !one.addressees.empty() &&
+                               has(one.targets, unit) && !has(one.addressees, unit);
+    return has(other.addressees, unit) &&
+           (has(one.bystanders, unit) || (is_for_others && one.moves != other.moves));
+}
+
+}  // namespace
+
 bool are_for_other_kinds(const Submission& urgent, const Submission& other) {
     const auto is_contested = [&](NodeId unit) {
         return takes_unit(urgent, other, unit) && !has(other.bystanders, unit);
@@ -43,14 +53,12 @@ bool are_for_other_kinds(const Submission& urgent, const Submission& other) {
            std::ranges::none_of(other.targets, is_contested);
 }
 
-}  // namespace
-
 bool takes_unit(const Submission& urgent, const Submission& other, NodeId unit) {
-    return has(urgent.targets, unit) && !(has(urgent.bystanders, unit) && has(other.addressees, unit));
+    return has(urgent.targets, unit) && !leaves(urgent, other, unit);
 }
 
 bool leaves_an_addressee(const Submission& one, const Submission& other) {
-    return std::ranges::any_of(other.addressees, [&](NodeId unit) { return has(one.bystanders, unit); });
+    return std::ranges::any_of(other.addressees, [&](NodeId unit) { return leaves(one, other, unit); });
 }
 
 bool takes_a_target(const Submission& urgent, const Submission& other) {
@@ -100,8 +108,8 @@ Precedence::Order Precedence::against_logged_try(const BookedCommand& command, c
     if (given >= passer.tried_by) {
         return Order::newer;
     }
-    const bool is_sure = given ? *given + dating_error_max < *passer.tried_by
-                               : command.taken_by && command.taken_by < passer.tried_from;
+    const bool is_sure = given.value_or(line_.began()) < *passer.tried_by - dating_error_max ||
+                         (!given && command.taken_by && command.taken_by < passer.tried_from);
     return is_sure ? Order::older : Order::in_doubt;
 }
 
@@ -121,8 +129,10 @@ Precedence::Order Precedence::against_own_try(const BookedCommand& command, cons
         line_.expired_on_its_way(command)) {
         return Order::newer;
     }
-    const bool is_measured =
-        dating_error(command.submission) == Duration{} || command.submission.passed_marks;
+    // The wait of a passed command is measured only from its first console on, and is rounded up.
+    const bool is_measured = dating_error(command.submission) == Duration{} ||
+                             (command.submission.passed_marks &&
+                              line_.first_taken_at(command).value() + dating_error_max < passer.given_from);
     return is_measured && passer.given_from ? Order::older : Order::in_doubt;
 }
 
@@ -144,7 +154,8 @@ Precedence::Order Precedence::order_of(const BookedCommand& command, const Passe
         std::set<TryMark> marks;
         tries_.add_marks(command, marks);
         const bool waited_here = own.ends_protection && !own.passed_marks && command.submitted &&
-                                 command.submitted < passer.given_from &&
+                                 command.sequence < urgent.sequence &&
+                                 command.submitted < line_.first_taken_at(urgent) &&
                                  against_logged_try(command, passer) == Order::older;
         return waited_here || std::ranges::find_first_of(*passed, marks) != passed->end() ? Order::older
                                                                                           : Order::newer;

@@ -45,5 +45,7 @@ private:
 [[nodiscard]] bool takes_unit(const Submission& urgent, const Submission& other, NodeId unit);
 [[nodiscard]] bool leaves_an_addressee(const Submission& one, const Submission& other);
 [[nodiscard]] bool takes_a_target(const Submission& urgent, const Submission& other);
+// They meet only at units for which one of the two is not meant.
+[[nodiscard]] bool are_for_other_kinds(const Submission& urgent, const Submission& other);
 
 }  // namespace emberline

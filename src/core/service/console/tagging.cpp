@@ -19,7 +19,9 @@ void write_words(BitWriter& out, const Submission& submission) {
     out.flag(submission.urgent);
     out.number(submission.if_quiet_since ? *submission.if_quiet_since + 1 : 0);
     write_text(out, plain_name(submission.zone));
-    write_text(out, plain_name(submission.subject));
+    // Not as it travels, which may be cut short.
+    write_text(
+        out, plain_name(submission.former_subject.empty() ? submission.subject : submission.former_subject));
 }
 
 void write_address(BitWriter& out, const Submission& submission, std::uint64_t names_typed) {
@@ -35,8 +37,13 @@ bool is_broadcast(const Submission& submission) {
     return submission.targets.empty() && submission.address_fault.empty();
 }
 
+Submission with_blank_condition(Submission submission) {
+    submission.if_quiet_since = 0;
+    return submission;
+}
+
 bool is_same_name(const std::string& one, const std::string& other) {
-    return one == other || plain_name(one) == plain_name(other);
+    return one == other || subject_name(one) == subject_name(other);
 }
 
 }  // namespace
@@ -59,6 +66,11 @@ std::string plain_key(std::string key) {
 }
 
 TryTag tag_of(const Submission& submission, NodeId console, Ticket ticket) {
+    return submission.if_quiet_since ? tag_of_format_4(with_blank_condition(submission), console, ticket)
+                                     : tag_of_format_4(submission, console, ticket);
+}
+
+TryTag tag_of_format_4(const Submission& submission, NodeId console, Ticket ticket) {
     BitWriter out;
     write_text(out, plain_key(submission.retry_key));
     out.number(submission.retry_key.empty() ? ticket : 0);
@@ -83,6 +95,11 @@ bool is_same_command(const Submission& first, const Submission& retry) {
         (first.targets == retry.targets && (!retry.targets.empty() || is_broadcast(retry)));
     return typed(first) == typed(retry) && is_same_name(first.zone, retry.zone) &&
            is_same_name(first.subject, retry.subject) && (!first.zone.empty() || has_same_units);
+}
+
+bool has_condition_read_anew(const Submission& first, const Submission& retry) {
+    return first.if_quiet_since && retry.if_quiet_since && first.if_quiet_since != retry.if_quiet_since &&
+           is_same_command(with_blank_condition(first), with_blank_condition(retry));
 }
 
 std::vector<std::uint64_t> hashes_of(const Submission& submission) {

@@ -14,6 +14,8 @@ namespace emberline {
 // Its flags are left clear. A key that is no UUID belongs to its console, and so does a ticket, which stands
 // for a missing key.
 [[nodiscard]] TryTag tag_of(const Submission& submission, NodeId console, Ticket ticket);
+// Release 3.0.0 hashed the index of a condition too.
+[[nodiscard]] TryTag tag_of_format_4(const Submission& submission, NodeId console, Ticket ticket);
 
 // For Submission::names_typed. A list of ids alone gives 0.
 [[nodiscard]] std::uint64_t hash_of_names(std::string_view list);
@@ -23,6 +25,8 @@ namespace emberline {
 }
 // Whether both ask for the same. What the roster made of it may have changed in between.
 [[nodiscard]] bool is_same_command(const Submission& first, const Submission& retry);
+// They would, but for the indexes of their conditions.
+[[nodiscard]] bool has_condition_read_anew(const Submission& first, const Submission& retry);
 // Hashes, of which two keyed submissions share one if they have one key and are the same command.
 [[nodiscard]] std::vector<std::uint64_t> hashes_of(const Submission& submission);
 // Whether the submission could have become this entry, whatever its tag.

@@ -68,6 +68,11 @@ std::optional<Instant> WaitingLine::placed_at(const BookedCommand& command) cons
     return *command.submitted - pace_.on_clock(*submission.given_within + submission.lay_unread);
 }
 
+std::optional<Instant> WaitingLine::first_taken_at(const BookedCommand& command) const {
+    const std::optional<Instant> given = given_at(command);
+    return given ? std::optional{*given + pace_.on_clock(command.submission.claimed_wait)} : std::nullopt;
+}
+
 std::optional<Instant> WaitingLine::expiry_of(const BookedCommand& command) const {
     if (!command.submitted || !command.submission.expiry) {
         return std::nullopt;

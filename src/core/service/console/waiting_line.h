@@ -32,6 +32,8 @@ public:
     [[nodiscard]] std::optional<Instant> given_at(const BookedCommand& command) const;
     [[nodiscard]] std::optional<Instant> expiry_of(const BookedCommand& command) const;
     [[nodiscard]] std::optional<Instant> placed_at(const BookedCommand& command) const;  // among the others
+    // When it reached the console that has passed it on.
+    [[nodiscard]] std::optional<Instant> first_taken_at(const BookedCommand& command) const;
     [[nodiscard]] bool expired_on_its_way(const BookedCommand& command) const;
 
 private:

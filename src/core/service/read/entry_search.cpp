@@ -19,7 +19,7 @@ constexpr int reads_at_once_max = 128;
 
 std::vector<NameKey> keys_to_follow(const EntryFilter& filter, const NodeRoster& roster) {
     if (!filter.subject.empty()) {
-        return {subject_key(code_of(filter.subject)), subject_key(code_of(plain_name(filter.subject)))};
+        return {subject_key(code_of(filter.subject)), subject_key(code_of(subject_name(filter.subject)))};
     }
     return filter.unit
                ? keys_of({.id = *filter.unit, .zones = roster.zones_of(*filter.unit)})
@@ -34,7 +34,8 @@ bool has_names_of(const EntryFilter& filter, const Entry& entry) {
     const auto is_wanted = [&](const std::string& zone) { return is_called(zone, filter.zone); };
     return (filter.zone.empty() || (entry.zone && is_wanted(entry.zone->name)) ||
             std::ranges::any_of(listed_zones(entry), is_wanted)) &&
-           (filter.subject.empty() || is_called(entry.subject, filter.subject));
+           (filter.subject.empty() || is_called(entry.subject, filter.subject) ||
+            entry.subject == subject_name(filter.subject));
 }
 
 }  // namespace

@@ -13,9 +13,9 @@ namespace emberline {
 namespace {
 
 // Empty if it is spelled the same today, or could never have been sent.
-std::string other_spelling(std::string_view typed) {
+std::string other_spelling(std::string_view typed, std::string_view today) {
     std::string former = former_name(typed);
-    return former == plain_name(typed) || short_text_fault(former) ? "" : former;
+    return former == today || short_text_fault(former) ? "" : former;
 }
 
 // The last entry that may have reached the unit through a zone that a condition would miss. While the log has
@@ -39,9 +39,9 @@ std::optional<std::string> complete_address(Submission& submission, const Roster
     if (!submission.subject.empty() && plain_name(submission.subject).empty()) {
         return "the subject has no letter or digit";
     }
-    submission.former_zone = other_spelling(submission.zone);
-    submission.former_subject = other_spelling(submission.subject);
-    submission.subject = plain_name(submission.subject);
+    submission.former_zone = other_spelling(submission.zone, plain_name(submission.zone));
+    submission.former_subject = other_spelling(submission.subject, subject_name(submission.subject));
+    submission.subject = subject_name(submission.subject);
     submission.quiet_zones.clear();
     if (!submission.passed_marks && !submission.keeps_roster_number) {
         submission.roster_number = roster.number();

@@ -20,8 +20,7 @@ std::vector<NodeId> targets_of(const Entry& entry) {
     return members;
 }
 
-// With plain keys the order can be in doubt, and then only a command that ends a protection is held back.
-enum class Keys : std::uint8_t { plain, dated };
+enum class Keys : std::uint8_t { plain, plain_of_opens, dated };
 
 class Incident {
 public:
@@ -111,7 +110,7 @@ private:
     void pass_time(Duration time) {
         now_ += time;
         for (Desk& desk : desks_) {
-            desk.rig.queue().set_mesh_time(now_, present(), present());
+            desk.rig.queue().set_mesh_time(now_, present(), present(), /*may_be_behind=*/false);
             desk.rig.queue().on_timer(desk.rig.now = now_);
         }
     }
@@ -139,7 +138,7 @@ private:
             submission.named_units = submission.numbered_units;
         }
         submission.waited = number % 3 == 0 ? 1s : 0s;
-        submission.ends_protection = keys_ == Keys::plain;
+        submission.ends_protection = keys_ == Keys::plain_of_opens;
         submission.key_date = keys_ == Keys::dated
                                   ? std::optional{KeyDate{static_cast<std::uint32_t>(desk), number}}
                                   : std::nullopt;
@@ -334,6 +333,15 @@ void play_incidents(Keys keys) {
 
 TEST(CountermandModel, NoOlderCommandFollowsAnUrgentOneAndEachReachesItsOtherTargets) {
     play_incidents(Keys::plain);
+}
+
+TEST(CountermandModel, NorIfTheOlderOnesOwnEntryHasYielded) {
+    Incident{Seed{5309}, Keys::plain}.play();
+    Incident{Seed{6861}, Keys::dated}.play();
+}
+
+TEST(CountermandModel, NorIfEachIsAnOpen) {
+    play_incidents(Keys::plain_of_opens);
 }
 
 TEST(CountermandModel, NorWithDatedKeysWhateverItsWords) {

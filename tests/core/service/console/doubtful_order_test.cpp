@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "core/support/console_rig.h"
-#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -92,35 +91,82 @@ TEST(KeyDate, ARetryIsOlderThanTheUrgentOneThatWasRetriedBeforeIt) {
     EXPECT_EQ(rig.state(rig.submit(dated(10, lasting("fill", {pump}), 8))), queued);
 }
 
+TEST(KeyDate, AnUrgentRetryBehindANewerOneStillReachesItsOtherTargets) {
+    ConsoleRig rig;
+    rig.admit();
+    rig.be_heard();
+    rig.submit(dated(20, urgent("drain", {pump})));
+    const StoredEntry newer = rig.stamp_entry();
+    rig.submit(dated(10, urgent("fill", {pump, valve})));
+    ASSERT_FALSE(rig.queue().has_next());
+    rig.deliver(newer);
+    Entry rest;
+    while (rest.targets.empty()) {
+        rest = rig.deliver(rig.stamp_entry());
+    }
+    EXPECT_EQ(rest.verdict, Verdict::applies);
+    EXPECT_THAT(rest.targets, testing::ElementsAre(valve));
+}
+
 TEST(KeyDate, AnotherConsolesCommandHoldsBackNoRetryOfAnUrgentClose) {
     ConsoleRig second{1, NodeId{1}};
     ConsoleRig third{2, NodeId{2}};
     second.admit();
     second.submit(dated(20, urgent("lamp on", {pump})));
     third.deliver(second.stamp_entry());
-    EXPECT_EQ(third.state(third.submit(dated(10, urgent("close", {pump})))), queued);
+    Submission close = dated(10, urgent("close", {pump}));
+    close.moves = Moves::gates;  // as its host finds
+    EXPECT_EQ(third.state(third.submit(close)), queued);
 }
 
-TEST(KeyDate, ARetriedOpenWaitsForALongLogOnlyWhileNoCloseWaitsBehindIt) {
+TEST(KeyDate, ARetriedOpenWaitsForALongLogAndIsGivenUpForACloseBehindIt) {
     ConsoleRig rig;
     Submission open = dated(10, lasting("open", {pump}));
     open.ends_protection = true;
-    rig.submit(open);
+    const Ticket ticket = rig.submit(open);
     rig.log.tip.index = 1500;
     rig.admit();
     rig.queue().on_timer(rig.now += 3s);
     EXPECT_FALSE(rig.queue().has_next());
     rig.submit(lasting("close", {pump}));
+    rig.queue().on_timer(rig.now += 15s);
+    EXPECT_EQ(open_entry(1501, rig.stamp_entry()).payload, bytes_of("close"));
+    EXPECT_EQ(rig.state(ticket), in_doubt);
+}
+
+TEST(KeyDate, AnUrgentClosePassesItSooner) {
+    ConsoleRig rig;
+    Submission open = dated(10, urgent("open", {pump}));
+    open.ends_protection = true;
+    const Ticket ticket = rig.submit(open);
+    rig.submit(urgent("close", {pump}));
+    rig.log.tip.index = 1;
+    rig.admit();
+    rig.queue().on_timer(rig.now += 3s);
+    EXPECT_EQ(rig.deliver(rig.stamp_entry()).payload, bytes_of("close"));
+    rig.be_heard();
+    rig.stamp();
+    EXPECT_GT(rig.state(ticket), accepted);
+}
+
+TEST(KeyDate, ARetryInOtherWordsWaitsForALongLogButDoesNotExpireForIt) {
+    ConsoleRig rig;
+    rig.submit(dated(10, {.payload = bytes_of("sound"), .targets = {pump}}));
+    rig.log.tip.index = 1500;
+    rig.admit();
+    rig.queue().on_timer(rig.now += 14s);
+    EXPECT_FALSE(rig.queue().has_next());
+    rig.queue().on_timer(rig.now += 1s);
     EXPECT_TRUE(rig.queue().has_next());
 }
 
-TEST(KeyDate, OpenBugALongUrgentFirstTryTellsItsDateToo) {
+TEST(KeyDate, ALongUrgentFirstTryTellsItsDateToo) {
     ConsoleRig rig;
     Submission close = dated(20, urgent(std::string(150, 'c'), {pump}));
     close.first_try = true;
     rig.admit();
     rig.submit(close);
-    expect_open_bug([&] { EXPECT_TRUE(was_given_after(rig.deliver(rig.stamp_entry()), {7, 10})); });
+    EXPECT_TRUE(given_after(rig.deliver(rig.stamp_entry()), {7, 10}));
 }
 
 TEST(KeyDate, FirstTriesKeepTheirOrderOfArrival) {
@@ -134,15 +180,39 @@ TEST(KeyDate, FirstTriesKeepTheirOrderOfArrival) {
     EXPECT_EQ(rig.state(rig.submit(close)), queued);
 }
 
-TEST(KeyDate, OpenBugAThirdConsoleHoldsBackAnOlderSoundToo) {
-    ConsoleRig second{1, NodeId{1}};
-    ConsoleRig third{2, NodeId{2}};
+TEST(KeyDate, AThirdConsoleHoldsBackAnOlderSoundForAStopAndNotForAClose) {
+    for (const Moves moves : {Moves::sirens, Moves::gates}) {
+        ConsoleRig second{1, NodeId{1}};
+        ConsoleRig third{2, NodeId{2}};
+        Submission later = dated(20, urgent(moves == Moves::sirens ? "stop" : "close", {pump}));
+        later.moves = moves;
+        second.admit();
+        second.submit(later);
+        third.deliver(second.stamp_entry());
+        Submission sound = dated(10, lasting("sound", {pump}));
+        sound.addressees = sound.targets;
+        sound.moves = Moves::sirens;
+        EXPECT_EQ(third.state(third.submit(sound)) == queued, moves == Moves::gates);
+    }
+}
+
+TEST(KeyDate, WhatADateHasStoppedIsVoidIfItsFirstConsoleReturnsWithIt) {
+    ConsoleRig first{1, NodeId{1}};
+    ConsoleRig second{2, NodeId{2}};
+    ConsoleRig third{3, NodeId{3}};
+    Submission open = dated(10, lasting("open", {pump}));
     second.admit();
-    second.submit(dated(20, urgent("stop", {pump})));
+    second.submit(dated(20, urgent("close", {pump})));
     third.deliver(second.stamp_entry());
-    Submission sound = dated(10, lasting("sound", {pump}));
-    sound.addressees = sound.targets;
-    expect_open_bug([&] { EXPECT_NE(third.state(third.submit(sound)), queued); });
+    third.admit();
+    third.submit(open);
+    while (third.queue().has_next()) {
+        third.deliver(third.stamp_entry());
+    }
+    open.first_try = true;
+    first.submit(open);
+    first.admit();
+    EXPECT_EQ(third.deliver(first.stamp_entry()).verdict, Verdict::repeat);
 }
 
 TEST(KeyDate, AThirdConsoleLearnsThatFromTheLog) {

@@ -127,6 +127,19 @@ TEST(Precedence, AZonesSoundLeavesItsGatesTheirClose) {
     EXPECT_THAT(entry.passed_by, ElementsAre());
 }
 
+TEST(Precedence, SoDoesItsStopThoughGatesAreAwaitedOnThat) {
+    ConsoleRig rig;
+    Submission close = lasting("close", {gate});
+    Submission stop = to_north(urgent("stop", {gate, siren}));
+    close.addressees = {gate};
+    close.moves = Moves::gates;
+    stop.addressees = {siren};
+    stop.moves = Moves::sirens;
+    const Ticket ticket = rig.submit(close);
+    rig.submit(stop);
+    EXPECT_EQ(rig.state(ticket), queued);
+}
+
 TEST(Precedence, AndTheRetryOfThatCloseThoughTheZoneHasAThirdKind) {
     ConsoleRig rig;
     ConsoleRig other{1, NodeId{2}};
@@ -198,13 +211,35 @@ TEST(Precedence, AndItDoesNotExpireForTheSakeOfThat) {
     EXPECT_TRUE(open_entry(2501, rig.stamp_entry()).zone);
 }
 
-TEST(Precedence, OpenBugAnUrgentOpenToAZoneAwaitsALogThatMayGiveItTheLaterOnesGate) {
+TEST(Precedence, NearItsExpiryItStillGoesOnlyOnceItCanYieldToEachLaterOne) {
+    ConsoleRig rig;
+    Submission fill = to_north(urgent("fill", {gate, siren}));
+    fill.expiry = expiry_default;
+    rig.submit(fill);
+    for (const char digit : std::string_view{"123456789"}) {
+        Submission later = keyed(digit, urgent("drain", {gate}));
+        later.first_try = true;
+        rig.submit(later);
+    }
+    rig.log.tip.index = 2500;
+    rig.admit();
+    rig.queue().on_timer(rig.now += 15s);
+    Entry entry;
+    while (!entry.zone) {
+        entry = open_entry(2501, rig.stamp_entry());
+    }
+    EXPECT_THAT(entry.zone->except, ElementsAre(gate));
+}
+
+TEST(Precedence, AnUrgentOpenToAZoneAwaitsALogThatMayGiveItTheLaterOnesGate) {
     ConsoleRig rig;
     rig.submit(after(0s, to_north(urgent("open", {siren}))));
     rig.submit(keyed('2', urgent("close", {gate})));
     rig.log.tip.index = 400;
     rig.admit();
-    expect_open_bug([&] { EXPECT_FALSE(rig.queue().has_next()); });
+    EXPECT_THAT(open_entry(401, rig.stamp_entry()).targets, ElementsAre(gate));
+    rig.queue().on_timer(rig.now += 10s);
+    EXPECT_FALSE(rig.queue().has_next());
 }
 
 TEST(Precedence, AnOpenFromBeforeARestartFollowsNoUrgentOneThatOutlivedIt) {
@@ -231,14 +266,29 @@ TEST(Precedence, APassedOneOvertakesWhatTheHeirTookBeforeItWasGiven) {
     EXPECT_EQ(rig.state(safe), queued);
 }
 
-TEST(Precedence, OpenBugAndSoItDoesIfItsWaitIsOverstated) {
+TEST(Precedence, AndSoItDoesIfItsWaitIsOverstated) {
     ConsoleRig rig;
     const Ticket older = rig.submit(after(0s, lasting("open", {gate})));
     rig.now += 10s;
     Submission close = after(15s, urgent("close", {gate}));
     close.passed_marks.emplace();
+    close.claimed_wait = 10s;
     rig.submit(close);
-    expect_open_bug([&] { EXPECT_EQ(rig.state(older), cancelled); });
+    EXPECT_EQ(rig.state(older), cancelled);
+}
+
+TEST(Precedence, APassedCloseIsNotOlderThanTheHeirsUrgentOneByARoundedOrClaimedWait) {
+    ConsoleRig rig;
+    rig.submit(urgent("lamp on", {gate}));
+    const auto fate = [&](Duration wait, Duration claimed) {
+        Submission close = after(wait, urgent("close", {gate}));
+        close.passed_marks.emplace();
+        close.claimed_wait = claimed;
+        return rig.state(rig.submit(close));
+    };
+    EXPECT_EQ(fate(500ms, 0s), queued);
+    EXPECT_EQ(fate(10s, 10s), queued);
+    EXPECT_EQ(fate(10s, 0s), cancelled);
 }
 
 TEST(Precedence, APassedOneKeepsItsCountermandThoughItWasRetriedThereBefore) {
@@ -261,7 +311,7 @@ TEST(Precedence, APassedOneKeepsItsCountermandThoughItWasRetriedThereBefore) {
     EXPECT_EQ(heir.state(heir.submit(open)), unsent);
 }
 
-TEST(Precedence, OpenBugAnEndedCommandToAZoneIsNamedHoweverManyEndedSince) {
+TEST(Precedence, AnEndedCommandToAZoneIsNamedHoweverManyEndedSince) {
     ConsoleRig rig;
     constexpr std::size_t ended = 17;
     for (std::size_t number = 0; number < ended; ++number) {
@@ -271,7 +321,7 @@ TEST(Precedence, OpenBugAnEndedCommandToAZoneIsNamedHoweverManyEndedSince) {
     rig.queue().on_timer(rig.now += expiry_default);
     rig.submit(urgent("close", {gate}));
     rig.admit();
-    expect_open_bug([&] { EXPECT_EQ(open_entry(1, rig.stamp_entry()).overtaken.size(), ended); });
+    EXPECT_EQ(open_entry(1, rig.stamp_entry()).overtaken.size(), ended);
 }
 
 TEST(Precedence, NoRoutineCommandPassesAHeldOneToAZoneThatItsTargetMayJoin) {

@@ -523,14 +523,14 @@ TEST_F(Retry, AFalseFirstTryMakesNoSecondCommand) {
     spare.log.gaps.add({1, 1});
     spare.console->on_own_entry(2, log[1]);
     spare.sync();
-    EXPECT_EQ(spare.progress(retry).index, 2U);
+    EXPECT_EQ(spare.progress(retry).index, std::nullopt);
     EXPECT_TRUE(spare.progress(retry).may_be_repeat);
     catch_up(spare);
     EXPECT_EQ(spare.progress(retry).index, 1U);
     EXPECT_FALSE(spare.progress(retry).may_be_repeat);
 }
 
-TEST_F(Retry, NorIsItsDeliveryTakenBackOnceItProvesARepeat) {
+TEST_F(Retry, ItsDeliveryIsToldOnceItProvesARepeat) {
     const Submission open = first_try(keyed(uuid(1), "open", {gate}));
     admit(original);
     send(original, open);
@@ -541,7 +541,7 @@ TEST_F(Retry, NorIsItsDeliveryTakenBackOnceItProvesARepeat) {
     spare.console->on_own_entry(2, log[1]);
     enter_receipts(spare.console->book(), gate, {.through = 2});
     spare.sync();
-    ASSERT_EQ(spare.progress(retry).receipts.at(0).state, ReceiptState::delivered);
+    ASSERT_EQ(spare.progress(retry).receipts.at(0).state, ReceiptState::unknown);
     catch_up(spare);
     ASSERT_EQ(spare.progress(retry).index, 1U);
     EXPECT_EQ(spare.progress(retry).receipts.at(0).state, ReceiptState::delivered);
