@@ -19,6 +19,10 @@ public:
     NodeConfig enrol(NodeId id, Role role, const std::optional<UnitLabel>& label = {}, AdminSalt salt = 0);
     // Puts such a unit, with an empty disk, in the place of one that is down.
     void install_new_unit(NodeId id, const std::optional<UnitLabel>& label = {});
+    // As when the log has shown it that id's newest unit. The next key leaves the earlier ones out.
+    void learn_of_enrolment(NodeId id) {
+        note_enrolment(Bytes{history_.enrolments.at(id)}, authority_, roles_, history_);
+    }
     // Gives the open orders to a running console. False if it refuses them.
     bool hand_to(NodeId console);
     // Gives a running node an order to go on from its view, which names it as the stand-in.

@@ -35,7 +35,8 @@ TEST_F(FormerHolderStory, NorDoTheTwoTakeAVoteFromEachOther) {
     const ViewNumber view = mesh.status(console).view;
     mesh.run_for(400s);
     EXPECT_EQ(mesh.status(console).view, view);
-    EXPECT_THAT(mesh.status(console).voters, testing::Not(testing::Contains(gate)));
+    EXPECT_FALSE(mesh.status(gate).voter);
+    EXPECT_EQ(std::ranges::count(mesh.status(console).voters, gate) > 0, mesh.status(spare).voter);
 }
 
 class FormerConsoleStory : public ZoneStory {

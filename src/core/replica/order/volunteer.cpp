@@ -55,7 +55,8 @@ void Volunteer::step(Timers& timers, bool is_leaving) {
         return;
     }
     if (open == 0 || common_.view().number == 0 || common_.view().voter_index_of(self) || common_.has_twin ||
-        is_leaving || view_change.barred().unseats(self) || open <= view_change.ranked_volunteers().size()) {
+        is_leaving || view_change.barred().is_replaced || view_change.barred().unseats(self) ||
+        open <= view_change.ranked_volunteers().size()) {
         turn_.reset();
         return;
     }

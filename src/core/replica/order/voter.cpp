@@ -20,6 +20,7 @@ constexpr Duration plan_under_way = 30s;
 constexpr int contest_crossings = 4;
 // With no source there is no pulse, and a voter shows that it lives by holding through the present.
 constexpr Duration beat_gap = 15s;
+constexpr Duration handover_time = 10s;
 constexpr int many_voters = 2;
 
 }  // namespace
@@ -52,9 +53,7 @@ void Voter::step(Timers& timers, Stamp mesh_time) {
         common_.view_change.chosen()) {
         return;
     }
-    // Of two voters neither can be made up for, and a second copy's blank answer would hide the true one.
-    if (memory_ == Memory::blank && common_.view().voters.size() <= 2 && common_.view().number > 0 &&
-        !common_.view_change.go_on()) {
+    if (memory_ == Memory::blank && !may_answer_blank()) {
         return;
     }
     keep_watch(timers, mesh_time);
@@ -62,7 +61,7 @@ void Voter::step(Timers& timers, Stamp mesh_time) {
     answer_call();
     accept();
     frozen_ = frozen_ || should_freeze(timers, overdue);
-    if (unsaid_) {
+    if (unsaid_ || leaves_it_to_replacement(timers)) {
         return;
     }
     // Twins would take the vote from each other for ever. With two voters or one, neither can be
@@ -75,6 +74,21 @@ void Voter::step(Timers& timers, Stamp mesh_time) {
                                  listen_time_per_voter_index * (voter_index_ + 1))) {
         promise(timers);
     }
+}
+
+// Of two voters neither can be made up for, and a second copy's blank answer would hide the true one.
+bool Voter::may_answer_blank() const {
+    return !common_.view_change.barred().is_replaced &&
+           (common_.view().voters.size() > 2 || common_.view().number == 0 || common_.view_change.go_on());
+}
+
+// Its answer would hide its replacement's, so it gives one only if the view does not end without it.
+bool Voter::leaves_it_to_replacement(Timers& timers) {
+    const auto& promises = common_.view_change.promises();
+    const bool is_claimed = frozen_ && common_.view_change.barred().is_replaced &&
+                            promises.contains(voter_index_) &&
+                            promises.at(voter_index_).boot != common_.self.boot;
+    return !seat_claimed_.lasted(timers, is_claimed, handover_time + common_.stretch()) && is_claimed;
 }
 
 // What it has yet to say, it saves and says again later.

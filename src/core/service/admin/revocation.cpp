@@ -107,7 +107,9 @@ void Revocation::follow_news(Instant now, Order& order) {
     // Not before the wraps are in: a replacement has the old unit's id, and may be the one that carries them.
     leaving_ = chain_.voided(keys_.number(), keys_.next().value_or(0));
     next_key_since_ = keys_.next() ? std::optional{next_key_since_.value_or(now)} : std::nullopt;
-    barred_ = {.nodes = chain_.former_members(), .added_consoles = chain_.added_consoles()};
+    barred_ = {.nodes = chain_.former_members(),
+               .added_consoles = chain_.added_consoles(),
+               .is_replaced = standing() == Standing::replaced};
     for (const NodeId node : barred_.nodes) {
         if (const Holder holder = chain_.roster().holder(node);
             holder.role == Role::relay && !holder.is_retired && !leaving_.contains(node)) {

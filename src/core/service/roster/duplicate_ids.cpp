@@ -153,7 +153,11 @@ void DuplicateIds::step(Stamp mesh_time, std::optional<Stamp> alive_since) {
 
 bool DuplicateIds::shares_own_id() const {
     const auto own = said_.find(self_);
-    return own != said_.end() && own->second.kind >= Kind::proof;
+    if (own == said_.end() || own->second.kind < Kind::proof) {
+        return false;
+    }
+    return present_generation_(self_) != own_generation_ ||
+           (own->second.kind == Kind::proof && own->second.generation == own_generation_);
 }
 
 std::vector<NodeId> DuplicateIds::ids() const {

@@ -43,7 +43,7 @@ public:
     // Answers and retires notices. `alive_since` is a trusted time within this boot.
     void step(Stamp mesh_time, std::optional<Stamp> alive_since);
     [[nodiscard]] std::vector<NodeId> ids() const;
-    // With a twin, or with a unit of another generation.
+    // With a twin or, unless it holds the id, with a unit of another generation.
     [[nodiscard]] bool shares_own_id() const;
 
 private:

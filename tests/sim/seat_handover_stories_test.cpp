@@ -1,0 +1,101 @@
+// Voters of a small mesh are replaced and left on, until a change of key silences them.
+#include "sim/simulated_register.h"
+#include "sim/stories.h"
+#include "support/open_bug.h"
+
+namespace emberline {
+namespace {
+
+constexpr NodeId console = node(1);
+
+// The units in the mesh, how many of its last ones are replaced, and the seed.
+using Swaps = std::tuple<std::pair<std::size_t, std::size_t>, std::uint64_t>;
+
+class SeatHandover : public testing::TestWithParam<Swaps> {
+protected:
+    static Scenario yard() {
+        Scenario scenario = field(yard_of(std::get<0>(GetParam()).first), 1);
+        scenario.seed = std::get<1>(GetParam());
+        return scenario;
+    }
+
+    [[nodiscard]] MeshOptions with_spares() const {
+        MeshOptions options;
+        for (std::size_t swap = 0; swap < swaps; ++swap) {
+            options.spares.push_back({node(units - swap), yard_of(units).back()});
+        }
+        return options;
+    }
+
+    void replace(std::size_t swap) {
+        mesh.host(spare_node(swap)).install(office.enrol(node(units - swap), Role::relay));
+        mesh.boot(spare_node(swap));
+    }
+
+    const std::size_t units = std::get<0>(GetParam()).first;
+    const std::size_t swaps = std::get<0>(GetParam()).second;
+    const Scenario scenario = yard();
+    Mesh mesh{scenario, with_spares()};
+    SimulatedRegister office{scenario, mesh};
+};
+
+TEST_P(SeatHandover, TheNewUnitsGetTheSeatsAndKeepThem) {
+    warm_up(mesh);
+    for (std::size_t swap = 0; swap < swaps; ++swap) {
+        replace(swap);
+        mesh.run_for(std::get<1>(GetParam()) % 2 == 0 ? 0s : 40s);
+    }
+    mesh.run_for(120s);
+    const ViewNumber view = mesh.status(console).view;
+    mesh.run_for(200s);
+    EXPECT_EQ(mesh.status(console).view, view);
+    EXPECT_EQ(mesh.status(console).voters_to_spare, (units - 1) / 2);
+    for (std::size_t swap = 0; swap < swaps; ++swap) {
+        EXPECT_TRUE(mesh.status(spare_node(swap)).voter);
+        office.learn_of_enrolment(node(units - swap));
+    }
+    office.sign({.new_key = true});
+    ASSERT_TRUE(office.hand_to(console));
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(console).revocation.key > 0; }, 60s));
+    mesh.run_for(120s);
+    const Mesh::Label close = mesh.submit(console, "close");
+    EXPECT_TRUE(mesh.run_until([&] { return mesh.submitted().at(close).accepted_at.has_value(); }, 30s));
+}
+
+INSTANTIATE_TEST_SUITE_P(Yards, SeatHandover,
+                         testing::Combine(testing::Values(std::pair{3UL, 2UL},
+                                                          std::pair{4UL, 2UL}, std::pair{5UL, 3UL}),
+                                          testing::Range<std::uint64_t>(1, 5)));
+
+using SeatAfterHandover = SeatHandover;
+
+TEST_P(SeatAfterHandover, ARestartedNewUnitVotesThoughTheOldOneWasHeardLately) {
+    warm_up(mesh);
+    replace(0);
+    mesh.run_for(25s);
+    mesh.crash(node(units));
+    for (int restarts = 0; restarts < 3; ++restarts) {
+        mesh.crash(spare_node(0));
+        mesh.boot(spare_node(0));
+        mesh.run_for(60s);
+        EXPECT_TRUE(mesh.status(spare_node(0)).voter) << restarts;
+    }
+}
+
+INSTANTIATE_TEST_SUITE_P(Yards, SeatAfterHandover,
+                         testing::Combine(testing::Values(std::pair{4UL, 1UL}),
+                                          testing::Range<std::uint64_t>(1, 4)));
+
+using SeatOfTwo = SeatHandover;
+
+TEST_P(SeatOfTwo, OpenBugItPassesToo) {
+    warm_up(mesh);
+    replace(0);
+    mesh.run_for(300s);
+    expect_open_bug([&] { EXPECT_TRUE(mesh.status(spare_node(0)).voter); });
+}
+
+INSTANTIATE_TEST_SUITE_P(Yards, SeatOfTwo, testing::Values(Swaps{{2, 1}, 1}));
+
+}  // namespace
+}  // namespace emberline
