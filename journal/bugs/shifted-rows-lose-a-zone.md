@@ -4,6 +4,6 @@
 
 **Cause.** An earlier fix took the excess cells of most rows for trailing separators.
 
-**Fix.** A row that is longer than the header is doubted if a word follows its zone.
+**Fix.** A row that is longer than the header is doubted if a word follows its zone. So is one with text under a padded header, which the fix's tester found.
 
 **Test.** `Roster.ShiftedRowsAreDoubtedThoughAllAreShifted`.

@@ -40,6 +40,9 @@ std::optional<NodeConfig> require_no_lost_entries(const InstallOptions& options,
         SavedLog log{*owner, store.recover(), store};
         last = log.delivered();
         newest = log.newest();
+        if (log.is_salvaged() && newest <= inherited) {
+            throw InputError("its data folder has been damaged");
+        }
         if (const LogIndex shared = std::min(last, inherited); shared >= log.first_index()) {
             const auto copy = weakly_canonical(absolute(options.source) / ".." / inherited_log_file);
             if (hash_in_log_file(copy, shared, output) != log.entry(shared).hash) {

@@ -106,6 +106,7 @@ void add_export(Command command) {
         if (!boost::iequals(std::filesystem::path{options.file}.extension().string(), ".logbook")) {
             await_node(options.node, options.range, output);
         }
+        options.range.ends_at_damage = true;
         LogExport file{options.file, output, read_directory(options.node), read_past_zones(options.node)};
         const LogExtent log = file.add_all(options.node, options.range);
         const std::uint64_t count = file.finish();

@@ -53,12 +53,12 @@ UnitLabel LabelColumns::read(const CsvReader& table, NodeId id) const {
         doubt(name, "is not UTF-8. Save the roster as \"CSV UTF-8\"");
     }
     // Whoever parts zones by the file's separator does so in every such row, however many those are.
-    if (zones_ && table.cells_past_header() > 0) {
+    if (zones_ && (table.cells_past_header() > 0 || table.has_text_past_titles())) {
         const std::string_view next = table.text(CsvColumn{fmt::underlying(*zones_) + 1});
         if (!next.empty() && (!parse_spelled_number(next) || parse_spelled_number(table.text(*zones_)))) {
             doubt(next,
                   "may be a further zone, since its row has more cells than the header. Part zones with '|', "
-                  "or delete the empty cells at the row's end");
+                  "give each column a title, or delete the empty cells at the row's end");
         }
     }
     static const boost::regex utm_zone{R"(\d\d? ?[C-HJ-NP-X])"};

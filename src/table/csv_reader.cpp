@@ -129,6 +129,15 @@ std::size_t CsvReader::cells_past_header() const {
     return std::max(rows_->cell_count(), header_.size()) - header_.size();
 }
 
+bool CsvReader::has_text_past_titles() const {
+    for (std::size_t cell = header_.size(); cell > 0 && header_[cell - 1].empty(); --cell) {
+        if (!text(CsvColumn{cell - 1}).empty()) {
+            return true;
+        }
+    }
+    return false;
+}
+
 // As where two files were joined.
 bool CsvReader::repeats_header() const {
     for (std::size_t cell = 0; cell < header_.size(); ++cell) {

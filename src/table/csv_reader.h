@@ -40,6 +40,8 @@ public:
 
     // They are empty, but a separator inside an unquoted cell may have pushed them there.
     [[nodiscard]] std::size_t cells_past_header() const;
+    // A spreadsheet pads the header to its longest row.
+    [[nodiscard]] bool has_text_past_titles() const;
     [[nodiscard]] std::size_t line() const { return rows_->line(); }
     [[nodiscard]] const std::filesystem::path& path() const { return path_; }
     [[noreturn]] void fail(std::string_view why) const;                    // FILE, line N: why

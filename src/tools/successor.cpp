@@ -75,30 +75,34 @@ Settings settings_of(const NodeTarget& node) {
 LogExtent inherit_log(const NodeTarget& node, Bundle& mesh, MeshId heir, LogExport& copy, Output& output) {
     std::optional<LogChain> chain;
     std::vector<LogIndex> overridden;
-    const LogExtent extent =
-        read_log(node, {.from = 1, .stale = true}, output, [&](const LogLine& line, LogIndex newest) {
-            if (!chain) {
-                chain.emplace(line.mesh, heir);
-                mesh.predecessor = line.mesh;
-            }
-            chain->add(line.entry);
-            if (line.entry.verdict == Verdict::forged) {
-                mesh.config.inherited_forged.push_back(line.entry.index);
-            } else if (line.entry.verdict == Verdict::overridden) {
-                overridden.push_back(line.entry.index);
-            }
-            copy.add(line, newest);
-        });
+    const LogExtent extent = read_log(node, {.from = 1, .stale = true, .ends_at_damage = true}, output,
+                                      [&](const LogLine& line, LogIndex newest) {
+                                          if (!chain) {
+                                              chain.emplace(line.mesh, heir);
+                                              mesh.predecessor = line.mesh;
+                                          }
+                                          chain->add(line.entry);
+                                          if (line.entry.verdict == Verdict::forged) {
+                                              mesh.config.inherited_forged.push_back(line.entry.index);
+                                          } else if (line.entry.verdict == Verdict::overridden) {
+                                              overridden.push_back(line.entry.index);
+                                          }
+                                          copy.add(line, newest);
+                                      });
     if (!chain && extent.known > 0 && extent.is_running) {
         throw InputError(
             "that node has delivered none of the entries that it knows of; stop it, and give --bundle too");
+    }
+    if (!chain && extent.is_salvaged) {
+        throw InputError(
+            "that data folder is damaged, and its first entry cannot be read: use another node's log");
     }
     if (!chain) {
         throw InputError(
             "that node's log is empty; for a new mesh with no history, use `emberline provision`");
     }
     mesh.config.inheritance = chain->inheritance();
-    mesh.config.former_roster = read_past_zones(node);
+    mesh.config.former_roster = read_past_zones(node, mesh.config.inheritance.entries);
     mesh.config.former_roster.overridden = std::move(overridden);
     return extent;
 }

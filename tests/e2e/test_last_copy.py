@@ -55,17 +55,30 @@ def test_a_damaged_record_costs_no_entry(lone_console, cli, record, has_run_sinc
     assert made["entries"] == len(whole)
 
 
-def test_a_successor_is_told_of_the_entries_past_a_damaged_one(lone_console, cli):
+@pytest.mark.parametrize("has_sound_records", [False, True])
+def test_a_successor_is_told_of_the_entries_past_a_damaged_one(lone_console, cli, has_sound_records):
     console = lone_console
     mesh = use(console, cli)
     whole = export(cli, console, 0)
     with closing(sqlite3.connect(console.data / "node.db")) as database, database:
         assert database.execute("DELETE FROM entries WHERE rowid = ?", (len(whole) - 1,)).rowcount == 1
-    damage(console, b"console/last-id", b"console/last-if")
+    if not has_sound_records:
+        damage(console, b"console/last-id", b"console/last-if")
     assert export(cli, console, 4) == whole[:-2]
-    refusal = cli("successor", "site.csv", "--out", "heirs", "--bundle", console.bundle, "--data", console.data,
-                  "--abandon-mesh", mesh, code=1).stderr
-    assert f"ENTRIES {len(whole) - 1} TO {len(whole)} WOULD BE LOST" in refusal
+    words = ("successor", "site.csv", "--out", "heirs", "--bundle", console.bundle, "--data", console.data,
+             "--abandon-mesh", mesh)
+    assert f"ENTRIES {len(whole) - 1} TO {len(whole)} WOULD BE LOST" in cli(*words, code=1).stderr
+    assert cli(*words, "--lose-through", len(whole), "--json")["entries"] == len(whole) - 2
+
+
+def test_install_does_not_vouch_for_a_folder_that_it_cannot_read(lone_console, cli):
+    console = lone_console
+    mesh = use(console, cli)
+    cli("successor", "site.csv", "--out", "heirs", "--bundle", console.bundle, "--data", console.data,
+        "--abandon-mesh", mesh)
+    (console.data / "node.db").write_bytes(bytes(4096))
+    bundle = shutil.copytree(console.bundle, console.mesh.folder / "unit/bundle")
+    assert "cannot tell" in cli("install", "heirs/1", "--to", bundle, code=2).stderr
 
 
 def test_install_doubts_a_unit_whose_data_folder_has_moved(mesh, cli, run):  # noqa: F811

@@ -188,6 +188,9 @@ TEST(Roster, ShiftedRowsAreDoubtedThoughAllAreShifted) {
         const std::string rows = fmt::format("id,role,zone,notes\n6,relay,{0},\n7,relay,{0},\n", zones);
         EXPECT_THAT(read(rows).doubt_of_labels, testing::HasSubstr("a further zone")) << zones;
     }
+    EXPECT_THAT(read("id;role;zone;;\n1;console;a;;\n2;relay;a;b;\n").doubt_of_labels,
+                testing::HasSubstr("line 3"));
+    EXPECT_EQ(read("id;zone;kind;;\n1;a;console;;\n2;a;gate;;\n").doubt_of_labels, "");
     EXPECT_EQ(read("id,role,zone,x_m,y_m\n6,relay,north,0,0,\n7,relay,east,5,0,\n").doubt_of_labels, "");
 }
 

@@ -191,8 +191,9 @@ LogExtent await_saving(const NodeTarget& node, nlohmann::json status) {
     return extent;
 }
 
-// The entries before a damaged one are still handed over.
-void read_checked(SavedReader& reader, auto indexes, const std::function<void(service::Delivery)>& on_entry) {
+// The entries before a damaged one are still handed over. Gives that damage.
+std::exception_ptr read_checked(SavedReader& reader, auto indexes,
+                                const std::function<void(service::Delivery)>& on_entry) {
     BatchVerifier verifier;
     std::exception_ptr damage;
     for (auto next = indexes.begin(); next != indexes.end() && !damage;) {
@@ -209,9 +210,7 @@ void read_checked(SavedReader& reader, auto indexes, const std::function<void(se
             on_entry(std::move(delivery));
         }
     }
-    if (damage) {
-        std::rethrow_exception(damage);
-    }
+    return damage;
 }
 
 LogExtent read_saved_log(StoppedNode& folder, const LogRange& range, Output& output,
@@ -238,16 +237,28 @@ LogExtent read_saved_log(StoppedNode& folder, const LogRange& range, Output& out
         throw CommandFailure(ExitCode::negative,
                              fmt::format("that node may have another entry {} than was shown", first - 1));
     }
+    LogExtent extent = extent_of(log, config);
     const auto hand_over = [&](const auto& indexes) {
+        LogIndex handed = first - 1;
         const auto limit = static_cast<std::int64_t>(std::min(range.limit.value_or(last), last));
-        read_checked(reader, indexes | std::views::take(limit), [&](service::Delivery delivery) {
-            LogLine line{.mesh = config.mesh, .freshness = delivery.freshness};
-            line.entry = std::move(delivery).settle();
-            if (logbook != nullptr) {
-                line.record = logbook->record_of(line.entry);
-            }
-            on_entry(line, last);
-        });
+        const std::exception_ptr damage =
+            read_checked(reader, indexes | std::views::take(limit), [&](service::Delivery delivery) {
+                LogLine line{.mesh = config.mesh, .freshness = delivery.freshness};
+                line.entry = std::move(delivery).settle();
+                if (logbook != nullptr) {
+                    line.record = logbook->record_of(line.entry);
+                }
+                on_entry(line, last);
+                handed = line.entry.index;
+            });
+        if (damage && !range.ends_at_damage) {
+            std::rethrow_exception(damage);
+        }
+        if (damage) {
+            extent.delivered = handed;
+            extent.is_salvaged = true;
+            output.note(fmt::format("This log is damaged after entry {}, of {}.", handed, last));
+        }
     };
     const std::uint64_t count = std::min(range.tail.value_or(last), last);
     if (const EntryFilter filter = parse_filter(range.target, range.subject, log.roster());
@@ -258,7 +269,7 @@ LogExtent read_saved_log(StoppedNode& folder, const LogRange& range, Output& out
         log.finish(search);
         hand_over(search.found() | std::views::reverse);
     }
-    return extent_of(log, config);
+    return extent;
 }
 
 std::unique_ptr<StoppedNode> open_used_folder(const std::filesystem::path& bundle,
@@ -281,12 +292,12 @@ LogExtent log_extent(const NodeTarget& node) {
     return extent_of(SavedLog{config, folder.store.recover(), folder.store}, config);
 }
 
-FormerRoster read_past_zones(const NodeTarget& node) {
+FormerRoster read_past_zones(const NodeTarget& node, LogIndex through) {
     if (!node.bundle()) {
         return former_roster_from_json(node.ask("GET", "/v1/orders").at("past"));
     }
     const auto folder = open_used_folder(*node.bundle(), node.data());
-    return SavedLog{folder->bundle.config, folder->store.recover(), folder->store}.former_roster();
+    return SavedLog{folder->bundle.config, folder->store.recover(), folder->store}.former_roster(through);
 }
 
 Directory read_directory(const NodeTarget& node) {

@@ -17,6 +17,7 @@ struct LogRange {
     std::optional<std::string> target;
     std::optional<std::string> subject;
     bool has_awaited_node = false;
+    bool ends_at_damage = false;  // in a stopped node's log, which is otherwise an error
 };
 
 // How much of the log a node has.
@@ -38,7 +39,7 @@ struct LogExtent {
 [[nodiscard]] LogExtent log_extent(const NodeTarget& node);
 [[nodiscard]] Directory read_directory(const NodeTarget& node);
 // The zones under which its entries were sent, as far as it knows them.
-[[nodiscard]] FormerRoster read_past_zones(const NodeTarget& node);
+[[nodiscard]] FormerRoster read_past_zones(const NodeTarget& node, LogIndex through = end_of_log);
 
 // `newest` is the last index that the node had delivered when the reading began.
 using EntryHandler = std::function<void(const LogLine& line, LogIndex newest)>;

@@ -132,8 +132,8 @@ std::vector<LogIndex> SavedLog::orders_in_force() const {
     return indexes;
 }
 
-FormerRoster SavedLog::former_roster() const {
-    return roster_->past(delivered());
+FormerRoster SavedLog::former_roster(LogIndex through) const {
+    return roster_->past(std::min(through, delivered()));
 }
 
 LogChain::LogChain(MeshId source, MeshId heir)

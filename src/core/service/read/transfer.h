@@ -32,7 +32,7 @@ public:
     [[nodiscard]] Entry entry(LogIndex index);
     void finish(EntrySearch& search);  // likewise
     [[nodiscard]] const RosterLog& roster() const;
-    [[nodiscard]] FormerRoster former_roster() const;  // for a successor that inherits it
+    [[nodiscard]] FormerRoster former_roster(LogIndex through) const;  // for a successor that inherits it
     [[nodiscard]] std::vector<LogIndex> orders_in_force() const;
 
 private:
