@@ -60,7 +60,7 @@ def accepted_has_its_place(history: History) -> Findings:
         name, index = event["body"]["command"], event["body"]["index"]
         if history.is_cancelled_retry(event["body"]):
             yield unless(event["body"]["verdict"] == "overridden", f"{name} was told index {index}, which is a repeat")
-        elif index is not None and not history.is_unjudged_first_try(event["body"]):
+        elif index is not None:
             yield unless(index == history.index_of.get(name), f"{name} was told index {index}, where it is not")
         if event["body"]["state"] == "accepted":
             first_accepted.setdefault(name, event)
@@ -305,7 +305,7 @@ def answers_describe_their_command(history: History) -> Findings:
         if body["state"] != "saving":
             owner = owners.setdefault((event["node"], body["ticket"]), name)
             yield unless(owner == name, f"{owner} and {name} share ticket {body['ticket']}")
-        if body["state"] == "accepted" and name in history.index_of and not history.is_unjudged_first_try(body):
+        if body["state"] == "accepted" and name in history.index_of:
             stamp = history.log[history.index_of[name]]["stamp"]
             yield unless(body["stamp"] == stamp, f"{name} was accepted with stamp {body['stamp']}, and has {stamp}")
 

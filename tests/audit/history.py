@@ -105,12 +105,6 @@ class History:
         entry = self.log.get(body["index"] or 0, {})
         return (entry.get("command"), entry.get("verdict"), entry.get("repeat_of")) == (body["command"], "repeat", None)
 
-    def is_unjudged_first_try(self, body: Event) -> bool:
-        """Whether the console of its first try told that try's own place, and said that it might prove a repeat."""
-        entry = self.log.get(body["index"] or 0, {})
-        is_own = all(entry.get(key) == body[key] for key in ("command", "console", "stamp"))
-        return body["repeat"] is None and is_own and self.first_ask(body["command"])["node"] == body["console"]
-
     def revoked_from(self) -> float:
         """The index of the first order that voids a unit."""
         return float(min((order["index"] for order in self.orders if order["voided"]), default="inf"))

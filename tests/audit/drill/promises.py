@@ -129,7 +129,7 @@ def a_command_counts_once(past: Past) -> Findings:
 
 def accepted_keeps_its_index(past: Past) -> Findings:
     for answer in past.all["answer"]:
-        if is_accepted(answer) and answer["t"] < past.end and answer["body"]["repeat"] is not None:
+        if is_accepted(answer) and answer["t"] < past.end and answer["body"]["index"] is not None:
             told, place = answer["body"]["index"], past.places.get(answer["command"])
             if place is None and answer["body"]["verdict"] == "overridden":  # A try of a cancelled command.
                 place = next((entry["index"] for entry in past.log
