@@ -40,8 +40,8 @@ void add_alarm_of_standing(std::vector<std::string>& alarms, const NodeStatus& s
             "revoked or is another mesh's, and needs a new bundle.");
     } else if (status.revocation.hears_other_history && (status.pause || status.sources.empty())) {
         alarms.emplace_back(
-            "Units in range have another history and another key. An order to go on has left them or this "
-            "unit behind, and that side's data folders must be emptied.");
+            "Units in range have another history and another key. An order to go on, or cards that were "
+            "put back, left them or this unit behind, and that side's data folders must be emptied.");
     }
 }
 

@@ -106,7 +106,7 @@ public:
     // Only with IP links on. They are as in core/ip.
     [[nodiscard]] ip::Greeting greeting() const;
     // For a peer that has no key in common with this node. It gets no wrap if it is revoked.
-    [[nodiscard]] ip::Greeting second_greeting(NodeId peer) const;
+    [[nodiscard]] ip::Greeting second_greeting(const ip::Greeting& peer) const;
     void on_link_refused(Instant now, const ip::Greeting& theirs, bool has_dialled);
     void on_stream_opened(Instant now, ip::StreamId stream, const ip::Session& session);
     void on_stream_closed(Instant now, ip::StreamId stream);

@@ -155,8 +155,8 @@ void IpNetwork::shake_hands(ip::StreamId id, Stream& stream, std::optional<KeyNu
     const std::optional<KeyNumber> key = ip::common_key(callers, calleds);
     const bool shares_key = key && caller.node().mesh_keys().at(*key) == called.node().mesh_keys().at(*key);
     if (!shares_key && !ip::obstacle(callers, calleds)) {
-        refuse(id, dialler, key ? callers : caller.node().second_greeting(calleds.node));
-        refuse(id, listener, key ? calleds : called.node().second_greeting(callers.node));
+        refuse(id, dialler, key ? callers : caller.node().second_greeting(calleds));
+        refuse(id, listener, key ? calleds : called.node().second_greeting(callers));
     }
     if (ip::obstacle(callers, calleds) || !key || !shares_key || key <= after) {
         cross(id, dialler, 0, [this, id](Stream&) {

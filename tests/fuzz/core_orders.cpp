@@ -52,7 +52,7 @@ bool offer(const Bytes& bytes) {
     }
     if (const auto answer = read_key_answer(bytes)) {
         require(read_key_answer(write_key_answer(*answer)) == answer, "an answer comes back");
-        keys.hear_wrap({}, 0, answer->number, answer->wraps.begin()->second);
+        keys.hear_answer({}, {answer->number, {{self, answer->wraps.begin()->second}}});
     }
     require(!read_history_call(config.mesh, bytes), "no tag is guessed");
     require(keys.number() == 0, "no wrap is guessed");

@@ -21,7 +21,8 @@ constexpr std::size_t keys_max = 32;
 
 Greeting greeting_of(const NodeConfig& config, const KeyFeed& keys, ViewNumber view) {
     const auto numbers = keys.keys() | std::views::keys | std::views::take(keys_max);
-    Greeting greeting{config.mesh, config.id, {}, {}, view, config.orders.own_since, keys.knows_of_split()};
+    Greeting greeting{config.mesh,           config.id,         {}, {}, view, config.orders.own_since,
+                      keys.knows_of_split(), keys.order_works()};
     std::ranges::copy(numbers, std::back_inserter(greeting.keys));
     return greeting;
 }
@@ -37,9 +38,10 @@ Bytes encode_greeting(const Greeting& greeting) {
     out.number(greeting.view);
     out.number(greeting.own_since);
     out.flag(greeting.knows_of_split);
+    out.flag(greeting.order_works);
     out.flag(greeting.wrap.has_value());
     if (greeting.wrap) {
-        out.raw(*greeting.wrap);
+        write_offered_wrap(out, *greeting.wrap);
     }
     return std::move(out).take();
 }
@@ -55,8 +57,9 @@ std::optional<Greeting> decode_greeting(ByteView bytes) {
     greeting.view = static_cast<ViewNumber>(in.number_up_to(~ViewNumber{0}));
     greeting.own_since = static_cast<AdminNumber>(in.number_up_to(~AdminNumber{0}));
     greeting.knows_of_split = in.flag();
+    greeting.order_works = in.flag();
     if (in.flag()) {
-        std::ranges::copy(in.raw(sizeof(KeyWrap)), greeting.wrap.emplace().begin());
+        greeting.wrap = read_offered_wrap(in);
     }
     const bool is_sound =
         in.ok() && in.bits_left() < 8 && greeting.node != no_node && std::ranges::is_sorted(greeting.keys);
@@ -79,14 +82,18 @@ std::optional<KeyNumber> common_key(const Greeting& ours, const Greeting& theirs
     return common == newest_first.end() ? std::nullopt : std::optional{*common};
 }
 
-void hear_refused(Instant now, KeyFeed& keys, ViewNumber view, const Greeting& theirs, bool has_dialled) {
+void hear_refused(Instant now, KeyFeed& keys, NodeId self, ViewNumber view, const Greeting& theirs,
+                  bool has_dialled) {
     const KeyNumber key = theirs.keys.front();
     const bool is_apart = are_of_two_histories(theirs.view, view);
-    if (is_apart) {
-        keys.hear_call(now, {theirs.node, theirs.own_since, theirs.view, key, theirs.knows_of_split});
-    }
+    keys.hear_call(now, {.node = theirs.node,
+                         .own_since = theirs.own_since,
+                         .view = theirs.view,
+                         .key = key,
+                         .knows_of_split = theirs.knows_of_split,
+                         .order_works = theirs.order_works});
     if (theirs.wrap) {
-        keys.hear_wrap(now, theirs.view, key, *theirs.wrap);
+        keys.hear_answer(now, {key, {{self, *theirs.wrap}}, theirs.view, theirs.order_works});
         return;
     }
     // Anybody can call a listener, so within one history a caller's bare word does not alarm it.

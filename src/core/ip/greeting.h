@@ -15,11 +15,12 @@ struct Greeting {
     std::vector<KeyNumber> keys;  // that it holds, rising; the first is in use
     // Only in a second greeting, for a peer that has missed a change: the key in use, which only that one can
     // read.
-    std::optional<KeyWrap> wrap;
+    std::optional<OfferedWrap> wrap;
     // These say of which history those keys are, as a history call does on the radio.
     ViewNumber view = 0;
     AdminNumber own_since = 0;
     bool knows_of_split = false;
+    bool order_works = false;
     bool operator==(const Greeting&) const = default;
 };
 
@@ -34,7 +35,8 @@ struct Greeting {
 [[nodiscard]] std::optional<KeyNumber> common_key(const Greeting& ours, const Greeting& theirs);
 
 // Takes what a peer has said in the clear, when the two have found no key to share.
-void hear_refused(Instant now, KeyFeed& keys, ViewNumber view, const Greeting& theirs, bool has_dialled);
+void hear_refused(Instant now, KeyFeed& keys, NodeId self, ViewNumber view, const Greeting& theirs,
+                  bool has_dialled);
 
 // TLS proves that both ends have this. It covers the greetings, so nobody can have changed them on the way.
 using SharedKey = std::array<std::uint8_t, 32>;

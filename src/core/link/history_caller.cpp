@@ -24,8 +24,15 @@ bool HistoryCaller::is_apart_from(ViewNumber view) const {
     return are_of_two_histories(view, order_.membership().number);
 }
 
+bool HistoryCaller::is_worth_calling(Instant now, const Origin& stranger) const {
+    const auto seeker = seekers_.find(stranger.node);
+    return is_apart_from(stranger.view) || (keys_.has_key_on_trial() && stranger.key <= keys_.number()) ||
+           (seeker != seekers_.end() && now < seeker->second + stranger_remembered && keys_.order_works());
+}
+
 bool HistoryCaller::has_reason(Instant now) const {
-    return stranger_ && now < stranger_->heard + stranger_remembered && is_apart_from(stranger_->origin.view);
+    return stranger_ && now < stranger_->heard + stranger_remembered &&
+           is_worth_calling(now, stranger_->origin);
 }
 
 void HistoryCaller::wait(Instant now) {
@@ -35,23 +42,33 @@ void HistoryCaller::wait(Instant now) {
 void HistoryCaller::hear_unopened(Instant now, Slot mesh_time, ByteView frame) {
     if (const std::optional<Label> label = read_label(frame)) {
         if (label->form == LabelForm::full && label->version == wire_format_version &&
-            is_apart_from(label->origin.view)) {
+            is_worth_calling(now, label->origin)) {
             if (!has_reason(now)) {
                 wait(now);
             }
             stranger_ = {label->origin, now};
         }
-    } else if (const std::optional<HistoryCall> heard = read_history_call(config_.mesh, frame);
-               heard && heard->unprompted == 0) {
-        if (!is_apart_from(heard->view)) {
-            wait(now);
-        } else if (std::abs(mesh_time - heard->prompted_at) <= call_life / stamp_tick) {
-            keys_.hear_call(now, *heard);
-        }
+    } else if (const std::optional<HistoryCall> heard = read_history_call(config_.mesh, frame)) {
+        hear_call(now, mesh_time, *heard);
+    }
+}
+
+void HistoryCaller::hear_call(Instant now, Slot mesh_time, const HistoryCall& call) {
+    if (!call.order_works && call.key >= keys_.number()) {
+        seekers_[call.node] = now;
+    }
+    if (call.unprompted > 0) {
+        return;
+    }
+    if (!is_apart_from(call.view) && call.order_works == keys_.order_works()) {
+        wait(now);
+    } else if (std::abs(mesh_time - call.prompted_at) <= call_life / stamp_tick) {
+        keys_.hear_call(now, call);
     }
 }
 
 void HistoryCaller::hear_opened(NodeId sender) {
+    seekers_.erase(sender);
     if (stranger_ && stranger_->origin.node == sender) {
         stranger_.reset();
     }
@@ -63,9 +80,9 @@ std::optional<Instant> HistoryCaller::call_due(Instant now) const {
 
 Bytes HistoryCaller::call(Instant now) {
     wait(now);
-    return write_history_call(
-        config_.mesh, {config_.id, config_.orders.own_since, order_.membership().number, keys_.number(),
-                       keys_.knows_of_split(), 0, stranger_ ? stranger_->origin.slot : 0});
+    return write_history_call(config_.mesh, {config_.id, config_.orders.own_since, order_.membership().number,
+                                             keys_.number(), keys_.knows_of_split(), 0,
+                                             stranger_ ? stranger_->origin.slot : 0, keys_.order_works()});
 }
 
 }  // namespace emberline

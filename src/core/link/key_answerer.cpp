@@ -59,7 +59,7 @@ KeyAnswerer::News KeyAnswerer::hear_unopened(Instant now, ByteView frame) {
         return News::none;
     }
     if (label->origin.key < keys_.number()) {
-        hear_older(now, label->origin.node);
+        hear_older(now, label->origin.node, label->origin.view);
     } else if (label->origin.key > keys_.number() && !keys_.doubts_keys_of(now, label->origin.view)) {
         keys_.hear_of_later_key(now);
         if (now > opened_ + deafness) {
@@ -73,13 +73,14 @@ KeyAnswerer::News KeyAnswerer::hear_unopened(Instant now, ByteView frame) {
     return News::none;
 }
 
-void KeyAnswerer::hear_older(Instant now, NodeId sender) {
+void KeyAnswerer::hear_older(Instant now, NodeId sender, ViewNumber view) {
     if (askers_.size() == neighbours_max && !askers_.contains(sender)) {
         askers_.erase(
             std::ranges::min_element(askers_, {}, [](const auto& one) { return one.second.heard; }));
     }
     Asker& asker = askers_[sender];
     asker.heard = now;
+    asker.view = view;
     if (!asker.answer_at && now >= asker.pace.next()) {
         asker.answer_at = now + random_.between(0ms, answer_delay_max);
     }
@@ -99,6 +100,7 @@ void KeyAnswerer::hear_call(Instant now, const HistoryCall& call) {
             asker->second.pace_of_calls.spend(now);
         }
         asker->second.heard = now;
+        asker->second.view = call.view;
         asker->second.answer_at = now + random_.between(0ms, answer_delay_max);
     }
 }
@@ -108,9 +110,9 @@ KeyAnswerer::News KeyAnswerer::hear_answer(Instant now, const KeyAnswer& answer)
         return News::none;
     }
     News news = News::none;
-    for (const auto& [node, wrap] : answer.wraps) {
+    for (const auto& [node, offered] : answer.wraps) {
         if (const KeyNumber before = keys_.number(); node == config_.id) {
-            keys_.hear_wrap(now, answer.view, answer.number, wrap);
+            keys_.hear_answer(now, answer);
             if (keys_.number() > before) {
                 news = News::rejoined;
                 asking_ = {};
@@ -119,7 +121,7 @@ KeyAnswerer::News KeyAnswerer::hear_answer(Instant now, const KeyAnswer& answer)
             }
         } else if (const auto asker = askers_.find(node);
                    asker != askers_.end() && answer.number == keys_.number() && asker->second.answer_at &&
-                   keys_.wrap_for(node) == wrap) {
+                   keys_.wrap_for(node) == offered.wrap) {
             asker->second.answer_at.reset();
             asker->second.pace.spend(now);
         }
@@ -157,11 +159,12 @@ Bytes KeyAnswerer::call(Instant now, ViewNumber view) {
     return write_history_call(config_.mesh, call);
 }
 
-Bytes KeyAnswerer::answer(Instant now, ViewNumber view) {
-    KeyAnswer answer{.number = keys_.number(), .view = view};
+Bytes KeyAnswerer::answer(Instant now, ViewNumber view, std::span<const Sitting> sittings) {
+    KeyAnswer answer{.number = keys_.number(), .view = view, .order_works = keys_.order_works()};
     for (auto& asker : askers_) {
         if (answer.wraps.size() < key_answer_wraps_max && is_owed(now, asker)) {
-            answer.wraps[asker.first] = keys_.wrap_for(asker.first).value();
+            answer.wraps[asker.first] = {keys_.wrap_for(asker.first).value(),
+                                         sitting_at(sittings, asker.second.view)};
             asker.second.pace.spend(now);
             const Instant again = asker.second.pace.next();
             asker.second.answer_at =

@@ -23,7 +23,7 @@ public:
     // An answer that is due must still wait for `quiet_until`.
     [[nodiscard]] std::optional<Instant> answer_due(Instant now) const;
     [[nodiscard]] Instant quiet_until() const { return next_answer_; }
-    [[nodiscard]] Bytes answer(Instant now, ViewNumber view);
+    [[nodiscard]] Bytes answer(Instant now, ViewNumber view, std::span<const Sitting> sittings);
 
 private:
     // Lets something happen at once, and then ever more rarely.
@@ -39,13 +39,14 @@ private:
 
     struct Asker {
         Instant heard;
+        ViewNumber view = 0;
         std::optional<Instant> answer_at;
         Pace pace;
         Pace pace_of_calls;
         std::uint32_t unprompted = 0;
     };
 
-    void hear_older(Instant now, NodeId sender);
+    void hear_older(Instant now, NodeId sender, ViewNumber view);
     void hear_call(Instant now, const HistoryCall& call);
     [[nodiscard]] News hear_answer(Instant now, const KeyAnswer& answer);
     [[nodiscard]] bool is_owed(Instant now, const std::pair<const NodeId, Asker>& asker) const;

@@ -4,6 +4,7 @@
 
 #include "core/port/config.h"
 #include "core/wire/history_call.h"
+#include "core/wire/key_answer.h"
 
 namespace emberline {
 
@@ -21,14 +22,16 @@ public:
     virtual void hear_key(Instant /*now*/, KeyNumber later) { forget_before(later); }
     // A label names a key past this node's. It came in the clear, so it may be another mesh's, or a lie.
     virtual void hear_of_later_key(Instant /*now*/) {}
-    // It is addressed to this node, and came in the clear too, from a node in that view.
-    virtual void hear_wrap(Instant /*now*/, ViewNumber /*view*/, KeyNumber /*number*/,
-                           const KeyWrap& /*wrap*/) {}
+    // It has a wrap for this node, and came in the clear too.
+    virtual void hear_answer(Instant /*now*/, const KeyAnswer& /*answer*/) {}
     // Whether a node in that view may have its key by an order that this node's history has given up.
     [[nodiscard]] virtual bool doubts_keys_of(Instant /*now*/, ViewNumber /*view*/) const { return false; }
     // From a unit of this mesh in another history. It may take this node back to its bundle's key.
     virtual void hear_call(Instant /*now*/, const HistoryCall& /*call*/) {}
     [[nodiscard]] virtual bool knows_of_split() const { return false; }
+    [[nodiscard]] virtual bool order_works() const { return false; }
+    // It took its key on a neighbour's word, and has yet to see an order work under it.
+    [[nodiscard]] virtual bool has_key_on_trial() const { return false; }
     // The key in use, for that node. Nothing for a revoked one.
     [[nodiscard]] virtual std::optional<KeyWrap> wrap_for(NodeId /*node*/) const { return std::nullopt; }
 

@@ -28,6 +28,7 @@ Bytes write_history_call(MeshId mesh, const HistoryCall& call) {
     out.flag(call.knows_of_split);
     out.number(call.unprompted);
     out.number(static_cast<std::uint64_t>(call.prompted_at));
+    out.flag(call.order_works);
     Bytes frame = std::move(out).take();
 
     std::array<std::uint8_t, sizeof mesh> key{};
@@ -48,7 +49,8 @@ std::optional<HistoryCall> read_history_call(MeshId mesh, ByteView frame) {
                            .key = static_cast<KeyNumber>(in.number_up_to(~KeyNumber{0})),
                            .knows_of_split = in.flag(),
                            .unprompted = static_cast<std::uint32_t>(in.number_up_to(~std::uint32_t{0})),
-                           .prompted_at = static_cast<Stamp>(in.number_up_to(slot_limit))};
+                           .prompted_at = static_cast<Stamp>(in.number_up_to(slot_limit)),
+                           .order_works = in.flag()};
     return in.ok() && std::ranges::equal(frame, write_history_call(mesh, call)) ? std::optional{call}
                                                                                 : std::nullopt;
 }

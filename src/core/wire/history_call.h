@@ -8,7 +8,7 @@
 
 namespace emberline {
 
-// All but the last are the sender's.
+// All but `prompted_at` are the sender's.
 struct HistoryCall {
     NodeId node{};
     AdminNumber own_since = 0;  // from its bundle; a later order that voids its id has revoked it
@@ -18,6 +18,7 @@ struct HistoryCall {
     // Counts the calls of this boot that nothing but silence prompted. 0 in any other.
     std::uint32_t unprompted = 0;
     Stamp prompted_at = 0;  // the slot in the label that prompted it, so on its hearers' clock
+    bool order_works = false;
     bool operator==(const HistoryCall&) const = default;
 };
 

@@ -1,6 +1,5 @@
 #include "core/wire/key_answer.h"
 
-#include "core/base/bits.h"
 #include "core/base/formats.h"
 
 namespace emberline {
@@ -13,6 +12,17 @@ constexpr std::uint64_t label = wire_format_version;
 
 }  // namespace
 
+void write_offered_wrap(BitWriter& out, const OfferedWrap& offered) {
+    out.bits(static_cast<std::uint64_t>(offered.sitting), sitting_name_bits);
+    out.raw(offered.wrap);
+}
+
+OfferedWrap read_offered_wrap(BitReader& in) {
+    OfferedWrap offered{.sitting = static_cast<SittingName>(in.bits(sitting_name_bits))};
+    std::ranges::copy(in.raw(offered.wrap.size()), offered.wrap.begin());
+    return offered;
+}
+
 Bytes write_key_answer(const KeyAnswer& answer) {
     BitWriter out;
     out.bits(label, label_bits);
@@ -20,9 +30,10 @@ Bytes write_key_answer(const KeyAnswer& answer) {
     out.number(answer.wraps.size() - 1);
     for (const auto& [node, wrap] : answer.wraps) {
         out.bits(static_cast<std::uint64_t>(node), node_bits);
-        out.raw(wrap);
+        write_offered_wrap(out, wrap);
     }
     out.number(answer.view);
+    out.flag(answer.order_works);
     return std::move(out).take();
 }
 
@@ -33,10 +44,11 @@ std::optional<KeyAnswer> read_key_answer(ByteView frame) {
     }
     KeyAnswer answer{.number = static_cast<KeyNumber>(in.number_up_to(~KeyNumber{0}))};
     for (std::uint64_t left = in.number_up_to(key_answer_wraps_max - 1) + 1; left > 0; --left) {
-        KeyWrap& wrap = answer.wraps[static_cast<NodeId>(in.bits(node_bits))];
-        std::ranges::copy(in.raw(wrap.size()), wrap.begin());
+        const auto node = static_cast<NodeId>(in.bits(node_bits));
+        answer.wraps[node] = read_offered_wrap(in);
     }
     answer.view = static_cast<ViewNumber>(in.number_up_to(~ViewNumber{0}));
+    answer.order_works = in.flag();
     return in.ok() ? std::optional{std::move(answer)} : std::nullopt;
 }
 

@@ -4,19 +4,30 @@
 
 #include <optional>
 
+#include "core/base/bits.h"
+#include "core/base/sitting.h"
 #include "core/port/mesh_keys.h"
 
 namespace emberline {
 
 inline constexpr std::size_t key_answer_wraps_max = 4;
 
+struct OfferedWrap {
+    KeyWrap wrap{};
+    SittingName sitting{};  // of the sender's history, in the view of the node that it is for
+    bool operator==(const OfferedWrap&) const = default;
+};
+
 struct KeyAnswer {
     KeyNumber number = 0;
-    std::map<NodeId, KeyWrap> wraps;  // 1 to key_answer_wraps_max
-    ViewNumber view = 0;              // the sender's
+    std::map<NodeId, OfferedWrap> wraps;  // 1 to key_answer_wraps_max
+    ViewNumber view = 0;                  // the sender's
+    bool order_works = false;             // likewise
     bool operator==(const KeyAnswer&) const = default;
 };
 
+void write_offered_wrap(BitWriter& out, const OfferedWrap& offered);
+[[nodiscard]] OfferedWrap read_offered_wrap(BitReader& in);
 [[nodiscard]] Bytes write_key_answer(const KeyAnswer& answer);
 [[nodiscard]] std::optional<KeyAnswer> read_key_answer(ByteView frame);
 

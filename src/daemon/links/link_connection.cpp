@@ -175,7 +175,7 @@ void LinkConnection::choose_key() {
     } else if (!key) {
         // The end that has missed a change gets its wrap, as it would by radio. The next connection then
         // opens.
-        write_greeting(host_.node.node().second_greeting(theirs_.node), &LinkConnection::await_wrap);
+        write_greeting(host_.node.node().second_greeting(theirs_), &LinkConnection::await_wrap);
     } else if (key <= after_) {
         end("the peer does not have the next key yet");
     } else {
@@ -201,7 +201,7 @@ void LinkConnection::hear_wrap() {
     }
     tell_of_refusal();
     const bool is_ahead = keys_.begin()->first > theirs_.keys.front();
-    if ((is_ahead ? host_.node.node().second_greeting(theirs_.node) : theirs_).wrap) {
+    if ((is_ahead ? host_.node.node().second_greeting(theirs_) : theirs_).wrap) {
         end("one end had missed a change of the mesh's key");
     } else {
         end(is_ahead ? "the peer has an old key, and may have been revoked"

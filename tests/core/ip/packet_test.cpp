@@ -82,7 +82,7 @@ TEST(IpPacket, IsRefusedWithAFieldPastItsBound) {
 
 TEST(IpGreeting, ChoosesTheNewestCommonKeyAndBindsBothEnds) {
     const Greeting truck{MeshId{7}, NodeId{1}, {0, 2, 5}};
-    const Greeting base{MeshId{7}, NodeId{2}, {0, 2, 3}, KeyWrap{1}};
+    const Greeting base{MeshId{7}, NodeId{2}, {0, 2, 3}, OfferedWrap{{1}, SittingName{9}}};
     EXPECT_EQ(decode_greeting(encode_greeting(base)), base);
     EXPECT_EQ(common_key(truck, base), 2);
     EXPECT_EQ(common_key(truck, {MeshId{7}, NodeId{2}, {6}}), std::nullopt);

@@ -4,6 +4,7 @@
 
 #include "core/base/bits.h"
 #include "core/disk/records.h"
+#include "core/replica/order/pulse.h"
 #include "core/replica/order/watermarks.h"
 #include "core/service/admin/key_wrap.h"
 
@@ -18,6 +19,8 @@ constexpr Duration other_history_borne = 30s;
 constexpr Duration other_history_remembered = 3min;
 // The call may have been a replay, and its neighbours' key the only one there is.
 constexpr Duration history_sought_for = 1min;
+// An order that works has moved by then, though it is idle.
+constexpr Duration own_order_awaited = ordering::pulse_gap + 20s;
 
 constexpr const char* key_record = "authority/key";
 constexpr std::string_view page_prefix = "authority/page/";
@@ -104,7 +107,10 @@ bool KeyStore::keep(const KeyPage& page, ByteView signed_page) {
 
 void KeyStore::add_page(const KeyPage& page, ByteView signed_page) {
     // Its log may still be filling with what was given up.
-    const bool is_leaving = sought_ && is_left_behind(view_, sought_->view) && page.number > number();
+    const bool is_leaving =
+        sought_ &&
+        (is_left_behind(view_, sought_->view) || (view_ == sought_->left && view_ != sought_->view)) &&
+        page.number > number();
     if (!(is_leaving && is_provisional_) && keep(page, signed_page)) {
         writes_.put(record_of(page.number, page.page), {signed_page.begin(), signed_page.end()});
     }
@@ -128,10 +134,34 @@ void KeyStore::hear_key(Instant /*now*/, KeyNumber later) {
     switch_to(later);
 }
 
-void KeyStore::hear_wrap(Instant now, ViewNumber view, KeyNumber later, const KeyWrap& wrap) {
-    if (!doubts_keys_of(now, view) && unwrap(later, wrap)) {
-        switch_to(later);
+void KeyStore::hear_answer(Instant now, const KeyAnswer& answer) {
+    const OfferedWrap& offered = answer.wraps.at(config_.id);
+    const bool may_be_of_those_left =
+        sought_ && now < sought_->until && !answer.order_works && !is_left_behind(sought_->left, answer.view);
+    if (doubts_keys_of(now, answer.view) || may_be_of_those_left ||
+        (are_two_sittings(offered.sitting, sitting_) && !gives_way_to(now, answer))) {
+        return;
     }
+    if (unwrap(answer.number, offered.wrap)) {
+        switch_to(answer.number);
+    }
+}
+
+// The sender's history does not lead through this node's view. As with logs, the mesh is the side that an
+// order to go on names, or whose order works without the other.
+bool KeyStore::gives_way_to(Instant now, const KeyAnswer& answer) {
+    if (is_left_behind(view_, answer.view)) {
+        return true;
+    }
+    if (order_works_ || !answer.order_works) {
+        return false;
+    }
+    prolong(outdone_, now);
+    return is_provisional_ || now - outdone_.value().first >= own_order_awaited;
+}
+
+void KeyStore::prolong(std::optional<Spell>& spell, Instant now) {
+    spell = {spell && now < spell->last + other_history_remembered ? spell->first : now, now};
 }
 
 KeyNumber KeyStore::saved_number() const {
@@ -172,22 +202,38 @@ void KeyStore::follow_view(ViewNumber view, bool is_provisional) {
     is_provisional_ = is_provisional;
 }
 
+void KeyStore::follow_order(SittingName sitting, bool order_works) {
+    sitting_ = sitting;
+    order_works_ = order_works;
+    if (order_works) {
+        outdone_.reset();
+    }
+}
+
+bool KeyStore::has_key_on_trial() const {
+    return is_provisional_ && number() > config_.orders.key_number;
+}
+
 bool KeyStore::doubts_keys_of(Instant now, ViewNumber view) const {
     return is_left_behind(view, view_) ||
            (sought_ && now < sought_->until && is_left_behind(view, sought_->view));
 }
 
 void KeyStore::hear_call(Instant now, const HistoryCall& call) {
-    call_ = call;
-    const bool is_later = is_left_behind(view_, call.view);
+    const bool is_apart = are_of_two_histories(view_, call.view);
+    if (is_apart) {
+        call_ = call;
+    } else if (order_works_ || !call.order_works) {
+        return;
+    }
+    const bool is_later = !is_apart || is_left_behind(view_, call.view);
     // The earlier history is given the later one's key, if that has the greater number.
     if (is_later ? call.key > number() : call.key < number()) {
         return;
     }
-    const bool goes_on = other_history_ && now < other_history_->last + other_history_remembered;
-    other_history_ = {goes_on ? other_history_->first : now, now};
-    if (is_later && is_provisional_ && number() > config_.orders.key_number && hears_other_history(now)) {
-        sought_ = {call.view, now + history_sought_for};
+    prolong(other_history_, now);
+    if (is_later && has_key_on_trial() && hears_other_history(now)) {
+        sought_ = {call.view, now + history_sought_for, view_};
         go_back();
     }
 }

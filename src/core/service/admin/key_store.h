@@ -7,7 +7,7 @@ namespace emberline {
 
 // The key that a node uses, and every node's wrap of it. The wraps come in the log, and are held as notices
 // once their key is in use, for the nodes that missed them. A key belongs to a history: a node takes none
-// from one that its own has given up, and goes back only while it has no history yet.
+// from one that its own has given up, or has parted from, and goes back only while it has no history yet.
 class KeyStore final : public KeyFeed {
 public:
     KeyStore(const NodeConfig& config, const Records& records, WriteQueue& writes, GossipStore& gossip_store);
@@ -16,6 +16,7 @@ public:
     void add_page(const KeyPage& page, ByteView signed_page);
     void hear(const Notice& notice);
     void follow_view(ViewNumber view, bool is_provisional);
+    void follow_order(SittingName sitting, bool order_works);
     void set_knows_of_split(bool knows) { knows_of_split_ = knows; }
     [[nodiscard]] std::optional<HistoryCall> take_call() { return std::exchange(call_, std::nullopt); }
     [[nodiscard]] bool lacks(const KeyPage& page) const;
@@ -34,10 +35,12 @@ public:
 
     void hear_key(Instant now, KeyNumber later) override;
     void hear_of_later_key(Instant now) override { heard_of_later_key_ = now; }
-    void hear_wrap(Instant now, ViewNumber view, KeyNumber later, const KeyWrap& wrap) override;
+    void hear_answer(Instant now, const KeyAnswer& answer) override;
     [[nodiscard]] bool doubts_keys_of(Instant now, ViewNumber view) const override;
     void hear_call(Instant now, const HistoryCall& call) override;
     [[nodiscard]] bool knows_of_split() const override { return knows_of_split_; }
+    [[nodiscard]] bool order_works() const override { return order_works_; }
+    [[nodiscard]] bool has_key_on_trial() const override;
     [[nodiscard]] std::optional<KeyWrap> wrap_for(NodeId node) const override;
 
 private:
@@ -56,8 +59,11 @@ private:
     struct Sought {
         ViewNumber view = 0;
         Instant until;
+        ViewNumber left = 0;  // this node's own then
     };
 
+    static void prolong(std::optional<Spell>& spell, Instant now);
+    [[nodiscard]] bool gives_way_to(Instant now, const KeyAnswer& answer);
     void load_key(const Records& records);
     [[nodiscard]] bool keep(const KeyPage& page, ByteView signed_page);
     bool unwrap(KeyNumber later, const KeyWrap& wrap);
@@ -71,10 +77,13 @@ private:
     std::map<KeyNumber, Pages> pages_;  // of the key in use, and later ones
     std::optional<KeyNumber> next_;
     ViewNumber view_ = 0;
+    SittingName sitting_{};
+    bool order_works_ = false;
     bool is_provisional_ = false;
     bool knows_of_split_ = false;
     std::optional<HistoryCall> call_;
     std::optional<Spell> other_history_;
+    std::optional<Spell> outdone_;  // by answers from another sitting, where alone an order works
     std::optional<Sought> sought_;  // the history for which it went back, on the word of a call
     WriteId key_write_ = 0;
     KeyNumber saved_before_ = 0;  // until that write is durable

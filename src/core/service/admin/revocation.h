@@ -27,7 +27,7 @@ public:
     void step(Instant now, Order& order);
     [[nodiscard]] std::optional<Instant> next_deadline() const { return deadline_; }
 
-    [[nodiscard]] KeyFeed& keys() { return keys_; }
+    [[nodiscard]] KeyStore& keys() { return keys_; }
     // Or replaced, or retired.
     [[nodiscard]] bool is_revoked() const { return is_revoked_; }
     [[nodiscard]] bool is_disowned() const { return is_disowned_; }

@@ -57,6 +57,8 @@ public:
     // The next claim should not wait for the usual hello.
     [[nodiscard]] bool take_news() { return std::exchange(has_news_, false); }
 
+    // This node's own has moved lately.
+    [[nodiscard]] bool order_works(Instant now) const { return works_for(now) > Duration{}; }
     // By the frame's own badge. With none, its sender's boot must have shown one of ours before.
     [[nodiscard]] bool shares_view(const Origin& origin) const;
     // Its sender is in the view that this node has just left by a decision, and has not got further in it.
@@ -99,7 +101,6 @@ private:
     };
 
     [[nodiscard]] Duration works_for(Instant now) const;
-    [[nodiscard]] bool order_works(Instant now) const { return works_for(now) > Duration{}; }
     [[nodiscard]] bool has_stray_near() const;
     [[nodiscard]] bool has_lost_every_stray(Instant now) const;
     [[nodiscard]] Peer peer(NodeId node) const;

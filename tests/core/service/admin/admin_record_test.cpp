@@ -112,7 +112,7 @@ TEST_F(Orders, ARevokedNodeGetsNoWrapAndAWrapOpensOnlyForItsHolderAndNumber) {
 
 TEST_F(Orders, AReplacementsWrapDoesNotOpenForTheOldUnit) {
     change({.replaced = {relay}, .added = {{relay, Role::relay}}});
-    keys.hear_wrap({}, 0, 1, wrap_for_relay());
+    keys.hear_answer({}, {1, {{relay, {wrap_for_relay()}}}});
     EXPECT_EQ(keys.number(), 0);
     EXPECT_TRUE(unwrap_key(authority.node_key(relay), 1, wrap_for_relay()));
 }
@@ -126,7 +126,7 @@ TEST_F(Orders, ANodeKeepsOnlyTheNewestKeyAndItsWraps) {
     change({.revoked = {other_console}});
     deliver_pages();
     keys.switch_to_next();
-    keys.hear_wrap({}, 0, 1, old_wrap);
+    keys.hear_answer({}, {1, {{relay, {old_wrap}}}});
     EXPECT_EQ(keys.keys(), (MeshKeys{{2, history.keys.at(2)}}));
     EXPECT_FALSE(keys.wrap_for(other_console));
     EXPECT_THAT(notices.notices(), testing::SizeIs(1));
@@ -224,7 +224,7 @@ TEST_F(Orders, TheMeshsKeyReplacesTheBundlesOfAnOrderThatWasLost) {
     misled.orders.later_keys[1] = {42};
     KeyStore store{misled, {}, writes, notices};
     change({.revoked = {console}});
-    store.hear_wrap({}, 0, 1, wrap_for_relay());
+    store.hear_answer({}, {1, {{relay, {wrap_for_relay()}}}});
     EXPECT_EQ(store.keys(), history.keys);
 }
 
@@ -241,7 +241,7 @@ TEST_F(Orders, AKeyIsForTheHolderAndItsSparesAndNotForTheUnitsThatItReplaced) {
         std::string marks;
         for (const NodeConfig& unit : units) {
             KeyStore store{unit, {}, writes, notices};
-            store.hear_wrap({}, 0, newest_key(history), wrap_for_relay());
+            store.hear_answer({}, {newest_key(history), {{relay, {wrap_for_relay()}}}});
             marks += store.number() > 0 ? '+' : '-';
         }
         return marks;
@@ -282,7 +282,7 @@ protected:
         for (const Bytes& bytes : history.pages) {
             const KeyPage page = read_order_as<KeyPage>(bytes).value();
             for (const auto& [id, wrap] : page.wraps) {
-                store.hear_wrap({}, 0, page.number, wrap);
+                store.hear_answer({}, {page.number, {{unit.id, {wrap}}}});
             }
         }
         return store.number() > 0;
@@ -303,7 +303,7 @@ TEST_F(GroupedOrders, OnePageRevokesOneOfThreeThousandAndAnswersForAllOthers) {
     }
     const NodeConfig returning = bundle_of(NodeId{14'000});
     KeyStore store{returning, {}, writes, notices};
-    store.hear_wrap({}, 0, 1, answerer.wrap_for(returning.id).value());
+    store.hear_answer({}, {1, {{returning.id, {answerer.wrap_for(returning.id).value()}}}});
     EXPECT_EQ(store.keys(), history.keys);
 }
 
@@ -368,7 +368,8 @@ TEST(KeyNumber, CostsAFullLabelNothingAtFirstAndAnyFits) {
     };
     EXPECT_EQ(label_of(200, 0).bytes, 17);
     EXPECT_EQ(label_of(~ViewNumber{0}, ~KeyNumber{0}).origin.key, ~KeyNumber{0});
-    const KeyAnswer answer{~KeyNumber{0}, {{console, {1}}, {relay, {2}}}, ~ViewNumber{0}};
+    const KeyAnswer answer{
+        ~KeyNumber{0}, {{console, {{1}}}, {relay, {{2}, SittingName{9}}}}, ~ViewNumber{0}, true};
     EXPECT_EQ(read_key_answer(write_key_answer(answer)), answer);
     EXPECT_FALSE(read_label(write_key_answer(answer)));
 }
