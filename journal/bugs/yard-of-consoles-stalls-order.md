@@ -1,7 +1,16 @@
-# With 64 consoles in one yard, the order keeps stalling
+# With 64 consoles in one yard, the order kept stalling
 
-**Open.** Found by the tester of the order, with 20 relays beside them and 30% loss. It has no test yet: the simulated story took nearly eight minutes on a busy machine.
+**Found by** the tester of the order, with 20 relays beside them and 30% loss.
 
-**Seen in the simulator.** With no command at all, the last consoles' clocks took 6 to 9 s to arrive. The voters then dropped those consoles, each such change took up to 15 s, and the dropped asked again. Four views passed in 70 s before it settled.
+**Cause.** Up to four consoles share a reserved slot by turns, and all draw lots for the pooled ones. Each counted only those in its table of 48 neighbours, so several took the same turn.
 
-**Likely cause, not proved.** So many consoles share 32 slots, while `LagWatch` starts with a patience of 3 s and learns only from waits that end.
+**Fix.** Where a table overflows and holds 16 consoles, every member of the view counts as present.
+
+| one simulated run each | delivered of 48, 30 s after the last | frames a second under that load |
+| --- | --- | --- |
+| before | 34 | 120 to 270 |
+| after | 48 | about 90 |
+
+**Test.** `LargePost.EachTurnHasOneOwnerThoughNoTableHoldsEveryConsole`. The whole story takes over a minute, and is not kept.
+
+**Open.** A console's turn there comes only every 2 s or so, while `LagWatch` starts with a patience of 3 s. So a few running consoles are still dropped now and then, which pauses the order for 10 s or more.

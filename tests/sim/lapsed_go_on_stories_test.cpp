@@ -1,6 +1,7 @@
 // An order to go on that is needless, or whose stand-in fails, leaves the sound mesh working.
 #include "sim/simulated_register.h"
 #include "sim/stories.h"
+#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -90,6 +91,17 @@ TEST(LapsedGoOnStory, NodesCatchUpBesideARelayThatHasGoneOnAlone) {
     for (const NodeId unit : away) {
         EXPECT_TRUE(mesh.run_until([&] { return mesh.delivered_count(unit) == 1 + missed; }, 200s));
     }
+}
+
+TEST(OpenBug, TheOrderResumesIfAStandInDiesJustAfterItHasGoneOn) {
+    Story story;
+    Mesh& mesh = story.mesh;
+    ASSERT_EQ(std::ranges::count(story.before.voters, node(1)), 0);
+    std::ranges::for_each(story.before.voters, [&](NodeId unit) { mesh.crash(unit); });
+    story.office.order_to_go_on(story.stand_in, story.before.voters);
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(node(1)).view > story.before.view; }, 2min));
+    mesh.crash(story.stand_in);
+    expect_open_bug([&] { EXPECT_TRUE(story.accepts(3min)); });
 }
 
 void swap_console_beside_lone_relay(Duration swap_time, bool cuts_power) {

@@ -145,6 +145,30 @@ TEST(SeatStory, AConsoleThatHasSignedOffMayStillGoWhenAVoterIsBarred) {
     }
 }
 
+// The console is barred by the record, and the relay only once the wraps follow.
+TEST(SeatStory, NoSeatIsGivenUpOnTheWordOfAVoterThatIsRevokedTooOrHasGoneSince) {
+    for (const bool is_relay_revoked : {false, true}) {
+        SCOPED_TRACE(is_relay_revoked);
+        Yard yard{3, 2};
+        Mesh& mesh = yard.mesh;
+        ASSERT_TRUE(signs_off(mesh, node(2)));
+        if (!is_relay_revoked) {
+            mesh.crash(node(3));
+        }
+        yard.office.sign({.revoked = nodes(2, is_relay_revoked ? 3 : 2)});
+        mesh.call(node(1), [&](Node& console, Instant now) {
+            ASSERT_FALSE(console.carry_orders(now, yard.office.history().orders));
+        });
+        if (is_relay_revoked) {
+            mesh.run_for(40s);
+            mesh.crash(node(3));
+        }
+        mesh.run_for(40s);
+        EXPECT_TRUE(accepts(mesh));
+        yard.carry_orders();
+    }
+}
+
 TEST(SeatStory, AChangeOfKeyWaitsForNoSeatWhoseVoterIsAway) {
     for (const auto& [units, consoles] : {std::pair<std::size_t, std::size_t>{3, 2}, {4, 3}, {5, 3}}) {
         SCOPED_TRACE(units);

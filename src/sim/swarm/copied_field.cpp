@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "core/base/require.h"
 #include "sim/layouts.h"
 #include "sim/progress.h"
 #include "sim/swarm/draw.h"
@@ -108,6 +109,8 @@ private:
         if (is_real || !first.first->second) {
             return;
         }
+        require(mesh_.delivered_count(node) <= shared_entries_,
+                "no stray with a drill's entry joins the mesh");
         host.answer_to(real_);
         for (const auto& [label, command] : mesh_.submitted()) {
             if (command.console == node && !command.refusal && !command.accepted_at) {
@@ -166,6 +169,7 @@ private:
         mesh_.run_for(10s);
         switch_off(sides_.sound);
         real_ = mesh_.host(sound_console).agreement();
+        shared_entries_ = real_.final_count();
         for (const NodeId node : sides_.sound) {
             cards_[node] = mesh_.host(node).disk().folder;
         }
@@ -256,6 +260,7 @@ private:
     Mesh mesh_;
     std::map<NodeId, SimulatedFolder> cards_;
     std::map<std::tuple<ViewNumber, std::uint16_t, Stamp>, bool> is_real_view_;  // by who was first in it
+    LogIndex shared_entries_ = 0;
     bool are_cards_back_ = false;
     bool has_wiped_ = false;
 };

@@ -41,7 +41,7 @@ VoterSet answering_voter_indexes(const ViewChangeState& view_change) {
         const std::optional<VoterIndex> voter_index = view_change.view().voter_index_of(node);
         answered |= voter_index && view_change.is_fresh(offer) ? bit(*voter_index) : 0;
     }
-    answered &= view_change.call().voter_indexes;
+    answered &= view_change.called_since_bar();
     // Views may end faster than any call is made.
     for (const auto& [voter_index, promise] : view_change.promises()) {
         const bool counts =
@@ -192,6 +192,10 @@ VoterSet leaving_voter_indexes(const ViewChangeState& view_change) {
     for (const NodeId console : view_change.consoles()) {
         const std::optional<VoterIndex> voter_index = view.voter_index_of(console);
         leaving |= voter_index && !view.source_index_of(console) ? bit(*voter_index) : 0;
+    }
+    for (const NodeId node : view_change.barred().doomed) {
+        const std::optional<VoterIndex> voter_index = view.voter_index_of(node);
+        leaving |= voter_index ? bit(*voter_index) : 0;
     }
     return leaving;
 }

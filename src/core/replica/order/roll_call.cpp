@@ -28,7 +28,7 @@ void RollCall::call_those_that_stay(Timers& timers, Duration turn) {
     const VoterSet all = common_.view().all_voters();
     const VoterSet rest = (barred == all ? all : all & ~barred) | silent_voter_indexes(view_change);
     const Duration wait =
-        view_change.call().voter_indexes == rest ? staying_recalled_after : volunteers_awaited;
+        view_change.called_since_bar() == rest ? staying_recalled_after : volunteers_awaited;
     if (seat_barred_.lasted(timers, barred != 0, wait + turn + answer_stretches * common_.stretch()) &&
         !is_change_due(view_change)) {
         seat_barred_.reset();

@@ -7,6 +7,11 @@ namespace emberline::ordering {
 
 namespace {
 constexpr SourceSet all_source_indexes = ~SourceSet{0};
+
+bool leads_astray(const Checkpoint& checkpoint, const View& ours) {
+    return checkpoint.is_dead_end &&
+           are_of_two_histories(checkpoint.committed_state.view.number, ours.number);
+}
 }  // namespace
 
 Timeline::Timeline(const Saved& saved, RecordKeeper& records, OrderLog& log, const Caps& caps,
@@ -275,7 +280,7 @@ std::vector<SkippedMessage> Timeline::adopt(const Checkpoint& checkpoint) {
     const View& theirs = checkpoint.committed_state.view;
     const Tally commit_point = checkpoint.committed_state.commit_point.tally;
     const auto knows = [&](const View& ours) { return theirs.number == ours.number; };
-    if (checkpoint.is_dead_end && are_of_two_histories(theirs.number, view().number)) {
+    if (leads_astray(checkpoint, view())) {
         return {};
     }
     if (log_.is_provisional() && theirs.number > view().number &&

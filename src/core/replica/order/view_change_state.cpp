@@ -91,6 +91,13 @@ void ViewChangeState::drop_order_box() {
     }
 }
 
+void ViewChangeState::set_barred(const Barred& barred) {
+    if (barred.nodes != barred_.nodes) {
+        facts_.call_at_bar = facts_.call.number;
+    }
+    news_ = std::exchange(barred_, barred) != barred || news_;
+}
+
 std::set<NodeId> ViewChangeState::consoles() const {
     std::set<NodeId> nodes = listed_consoles_;
     nodes.insert(barred_.added_consoles.begin(), barred_.added_consoles.end());
@@ -100,7 +107,9 @@ std::set<NodeId> ViewChangeState::consoles() const {
 
 std::vector<std::pair<NodeId, Offer>> ViewChangeState::ranked_volunteers() const {
     // A revoked unit knows not to offer, so such an offer should be its replacement's: the last resort.
-    const auto is_barred = [&](NodeId node) { return barred_.unseats(node); };
+    const auto is_barred = [&](NodeId node) {
+        return barred_.unseats(node) || barred_.doomed.contains(node);
+    };
     const bool takes_any = std::ranges::all_of(view_.voters, is_barred, &Member::node);
     std::vector<std::pair<NodeId, Offer>> ranked;
     std::ranges::copy_if(facts_.offers, std::back_inserter(ranked), [&](const auto& offer) {

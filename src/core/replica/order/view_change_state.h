@@ -86,7 +86,7 @@ public:
     void set_news() { news_ = true; }
     [[nodiscard]] bool take_news() { return std::exchange(news_, false); }
 
-    void set_barred(const Barred& barred) { news_ = std::exchange(barred_, barred) != barred || news_; }
+    void set_barred(const Barred& barred);
     [[nodiscard]] const Barred& barred() const { return barred_; }
     void list_console(NodeId console) { listed_consoles_.insert(console); }
     // All that it knows of, revoked ones included.
@@ -143,6 +143,10 @@ public:
         return open_box().times_heard.at(voter_index);
     }
     [[nodiscard]] const Call& call() const { return facts_.call; }
+    // Those that have been called since this node learnt who is barred. Earlier answers may be from the lost.
+    [[nodiscard]] VoterSet called_since_bar() const {
+        return facts_.call.number > facts_.call_at_bar ? facts_.call.voter_indexes : 0;
+    }
     [[nodiscard]] const std::map<NodeId, Offer>& offers() const { return facts_.offers; }
     // The offers of nodes that have no voter index, the best first.
     [[nodiscard]] std::vector<std::pair<NodeId, Offer>> ranked_volunteers() const;
@@ -206,6 +210,7 @@ private:
         std::optional<GoOn> go_on;                       // the same, unless it is void
         std::map<VoterIndex, std::uint64_t> objections;  // to which serial
         Call call;
+        std::uint64_t call_at_bar = 0;
         std::map<NodeId, Offer> offers;
     };
 

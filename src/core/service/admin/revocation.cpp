@@ -118,6 +118,9 @@ void Revocation::follow_news(Instant now, Order& order) {
     }
     barred_.nodes.insert(leaving_.begin(), leaving_.end());
     is_barred_by_others_ = !is_revoked_ && barred_.nodes.erase(config_.id) > 0;
+    barred_.doomed = chain_.voided(keys_.number());
+    std::erase_if(barred_.doomed,
+                  [this](NodeId node) { return chain_.roster().holder(node).role.has_value(); });
     order.set_barred(barred_);
 }
 

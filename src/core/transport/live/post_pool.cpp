@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "core/base/random.h"
+#include "core/transport/mac/reserved_slots.h"
 
 namespace emberline {
 
@@ -19,7 +20,7 @@ bool PostPool::wins(Slot slot, const Membership& membership, const Neighbours& n
     NodeId winner = no_node;
     for (std::size_t index = 0; index < membership.source_indexes.size(); ++index) {
         const NodeId console = membership.source_indexes[index];
-        if (console != neighbours.self() && neighbours.find(console) == nullptr) {
+        if (!may_be_here(neighbours, console)) {
             continue;
         }
         const auto [count, told] = demands_[index];

@@ -7,6 +7,7 @@ namespace emberline {
 namespace {
 
 constexpr int dense_post_neighbours_min = 3;  // consoles, among many relays
+constexpr int large_post_min = 16;            // consoles, in a table that overflows
 // Twelve consoles and the voters. More would leave too little for the relays that carry commands away.
 constexpr int places = 21;
 static_assert(consoles_max + voters_max <= 4 * places);
@@ -42,15 +43,19 @@ ReservedSlots reserved_slots_in(const Membership& membership, NodeId self,
     return reserved;
 }
 
+bool may_be_here(const Neighbours& neighbours, NodeId member) {
+    return member == neighbours.self() || neighbours.find(member) != nullptr ||
+           (member != no_node && neighbours.is_crowded() && neighbours.mobile_count() >= large_post_min);
+}
+
 ReservedSlots reserved_slots_around(const Membership& membership, const Neighbours& neighbours) {
     const bool is_post = neighbours.mobile_count() >=
                          (neighbours.is_dense() ? dense_post_neighbours_min : post_neighbours_min);
     if (!is_post && !neighbours.is_crowded()) {
         return {};
     }
-    return reserved_slots_in(membership, neighbours.self(), [&](NodeId node) {
-        return node == neighbours.self() || neighbours.find(node) != nullptr;
-    });
+    return reserved_slots_in(membership, neighbours.self(),
+                             [&](NodeId node) { return may_be_here(neighbours, node); });
 }
 
 }  // namespace emberline

@@ -29,6 +29,9 @@ struct ReservedSlots {
 
 [[nodiscard]] ReservedSlots reserved_slots_in(const Membership& membership, NodeId self,
                                               const std::function<bool(NodeId)>& is_here);
+// Whether that console or voter stands with this node. A table cannot hold all of a very large post, and
+// members that overlooked each other would take the same turns, so there all count.
+[[nodiscard]] bool may_be_here(const Neighbours& neighbours, NodeId member);
 // None, anywhere else.
 [[nodiscard]] ReservedSlots reserved_slots_around(const Membership& membership, const Neighbours& neighbours);
 

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "core/transport/live/hearing.h"
+#include "core/transport/mac/reserved_slots.h"
 
 namespace emberline {
 namespace {
@@ -53,6 +54,29 @@ TEST_F(PostPoolTest, SlotsGoByDemand) {
 TEST_F(PostPoolTest, TheDemandOfAConsoleThatHasFallenSilentLapses) {
     pool.note_demand(0, 3, 12);
     EXPECT_LT(wins(1000)[3], 20);
+}
+
+TEST(LargePost, EachTurnHasOneOwnerThoughNoTableHoldsEveryConsole) {
+    Membership view;
+    for (std::size_t id = 1; id <= consoles_max; ++id) {
+        view.source_indexes.push_back(static_cast<NodeId>(id));
+    }
+    std::vector<Neighbours> tables;
+    for (std::size_t own = 0; own < consoles_max; ++own) {
+        Neighbours& table = tables.emplace_back(view.source_indexes[own], true);
+        for (std::size_t step = 1; step < consoles_max; ++step) {
+            hear_hello_from(table, view.source_indexes[(own + step) % consoles_max], {.mobile = true});
+        }
+    }
+    for (Slot slot = 0; slot < 200; ++slot) {
+        const auto wins = [&](const Neighbours& table) { return PostPool{}.wins(slot, view, table); };
+        const auto owns = [&](const Neighbours& table) {
+            const ReservedSlots reserved = reserved_slots_around(view, table);
+            return has_slot(reserved.own, slot) && !reserved.is_lent(slot);
+        };
+        ASSERT_EQ(std::ranges::count_if(tables, wins), 1) << slot;
+        ASSERT_LE(std::ranges::count_if(tables, owns), 1) << slot;
+    }
 }
 
 }  // namespace

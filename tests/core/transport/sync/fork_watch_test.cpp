@@ -56,6 +56,22 @@ TEST_F(ForkWatchTest, NoClaimHaltsANodeWhoseOrderWorks) {
     EXPECT_GT(watch.claim(now).objection.value().works_for, 0s);
 }
 
+TEST_F(ForkWatchTest, ANodeYieldsOnlyOnceItsTipIsConfirmed) {
+    const auto stay_beside_later_sitting = [&](LogPosition said) {
+        constexpr SittingName other{7};
+        for (int hello = 0; hello < 4; ++hello) {
+            hear_hello(own_view() + 2, other_view,
+                       {{9, 9}, ForkWatch::Objection{said, 100s, own_view(), other}, 0, other});
+            pass(36s, false);
+        }
+    };
+    stay_beside_later_sitting({9, 9});
+    EXPECT_TRUE(watch.shuns(stray));
+    stay_beside_later_sitting(own.log->tip());
+    EXPECT_FALSE(watch.shuns(stray));
+    EXPECT_FALSE(own.log->is_halted());
+}
+
 TEST_F(ForkWatchTest, WhileNeitherOrderWorksNobodyGivesWay) {
     pass(1min, false);
     stay_beside_another_log(false, false);
