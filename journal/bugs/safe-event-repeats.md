@@ -6,4 +6,4 @@
 
 **Fix.** A safe event is recorded just before it runs. Like any other, it fails as "interrupted" if it may have happened, also after a swap. The model had a swapped siren repeat it.
 
-**Test.** `Event.ASafeEventHappensOnce…`, `Event.OrItsUnitIsSwapped` and `ActModel`.
+**Test.** `Event.ASafeEventHappensOnce…`, `Event.ThatIsSafeHappens…` and `ActModel`.

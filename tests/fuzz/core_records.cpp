@@ -86,9 +86,9 @@ void fuzz_log(const std::string& key, LogIndex index, const Bytes& bytes) {
                           [](Instant) { return DatedState{}; }},
                          node.disk.records,
                          Seed{1}};
+    FormerFailures{{{former_failures_key, bytes}}, *node.writes, entries}.add(1);
     OwnCommands own{{{own_commands_key, bytes}}, *node.writes, *node.log};
-    own.note(OwnCommands::Fact::came_in_time, 1);
-    own.on_log_changed();
+    own.hear_request(gate, {{.target = gate, .index = 1, .failed = true}});
     require(own.newest_skipped() < node.log->first_index(), "only what the log lacks was skipped");
     writer.report({1, Outcome::done});
     node.sync();

@@ -74,6 +74,20 @@ TEST_F(OwnCommandsStory, ANodeRemembersWhatCameBeforeItsExpiry) {
     EXPECT_FALSE(knows(came_in_time, late));
 }
 
+TEST_F(OwnCommandsStory, AlsoIfItKnewNoAgeAtFirst) {
+    EXPECT_TRUE(
+        knows(came_in_time,
+              send({.expiry = 8s, .targets = {gate}, .expiry_travels = true, .has_unknown_wait = true})));
+    mesh.crash(gate);
+    const LogIndex late = tell_gate(8s);
+    mesh.run_for(30s);
+    const LogIndex timely = tell_gate(20s);
+    mesh.boot(gate);
+    mesh.run_for(1min);
+    EXPECT_TRUE(knows(came_in_time, timely));
+    EXPECT_FALSE(knows(came_in_time, late));
+}
+
 TEST_F(OwnCommandsStory, ASwappedUnitLearnsWhatFailedAtTheOldOne) {
     const LogIndex unanswered = tell_gate();
     const LogIndex failed = fail_at_gate();
@@ -94,6 +108,31 @@ TEST_F(OwnCommandsStory, AlsoIfAPowerCutHasMadeTheMeshForgetThat) {
     std::ranges::for_each(units, [&](NodeId unit) { mesh.boot(unit); });
     install_new_gate();
     EXPECT_TRUE(knows(failed_before, failed));
+}
+
+TEST_F(OwnCommandsStory, AConsoleThatWasOffLearnsOfHundredsOfFailuresAndOfTheDoneBeforeThem) {
+    constexpr LogIndex commands = 500;
+    for (LogIndex count = 1; count < commands; ++count, mesh.run_for(100ms)) {
+        const std::string text = std::to_string(count);
+        mesh.submit(node(1), {.payload = Bytes(text.begin(), text.end()), .targets = {gate}});
+    }
+    const LogIndex newest = tell_gate();
+    mesh.crash(node(1));
+    for (LogIndex age = 0; age < commands; ++age, mesh.run_for(100ms)) {
+        mesh.call(gate, [&](Node& unit, Instant now) {
+            unit.report_outcome(now, newest - age, age == 0 ? Outcome::done : Outcome::failed);
+        });
+    }
+    restart(gate);
+    mesh.boot(node(1));
+    mesh.run_for(30min);
+    mesh.call(node(1), [&](Node& console, Instant) {
+        for (const CommandReport& report : console.commands(commands)) {
+            ASSERT_EQ(report.progress.receipts.at(0).state,
+                      report.progress.index == newest ? ReceiptState::done : ReceiptState::failed)
+                << *report.progress.index;
+        }
+    });
 }
 
 TEST_F(OwnCommandsStory, OneThatStartsAtThePresentLearnsThatItSkippedACommand) {

@@ -18,7 +18,7 @@ LOAD_S, RUN_S = 115, 222
 FAULTS = {"kill": 5, "stop": 1, "pause": 4, "wipe": 2, "restore": 2, "full": 1.5, "blackout": 1.2, "medium": 0.7,
           "dark": 0.5, "shift": 1, "staggered": 0.8}
 MODEM_FAULTS = {"medium": 0, "dark": 0, "partition": 3, "jam": 1, "mute": 1, "unplug": 1.5}
-ORDER_MARK = b"\xff\x00order\xe7"
+KEY_LIST_MARK = b"\xff\x00order\xe7\x14"  # as in docs/maintainers/disk.md
 FLAVOURS = ["plain", "idle", "wide", "peak", "cards"]
 AIR = ["partition", "partition", "jam", "mute", "slow_disk"]
 
@@ -32,8 +32,9 @@ def slim(document):
     if "payload_base64" in document:
         payload = base64.b64decode(document.pop("payload_base64"))
         document["digest"] = digest(payload)
-        if payload.startswith(ORDER_MARK):
-            document["order_head"] = int.from_bytes(payload.removeprefix(ORDER_MARK)[:2], "little")
+        if payload.startswith(KEY_LIST_MARK):
+            is_empty = payload.removeprefix(KEY_LIST_MARK)[0] & 1
+            document["order"] = "countermand" if is_empty else "keys"
         text = document["text"]
         document["text"] = text[:14] + "".join(c for c in text[14:] if ord(c) < 32 or 127 <= ord(c) < 160)
     for key in "proof_base64", "orders", "message", "not_on_roster":

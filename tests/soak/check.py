@@ -171,17 +171,23 @@ class Judge:
             u and u["console"] == console and self.asked_targets(u) & self.asked_targets(command) for u in urgent
         )
 
-    def is_list_of_keys(self, entry):
-        """The only order in this mesh: an urgent command of its console has cancelled more keys than an entry holds."""
+    def is_for_an_urgent_command(self, entry):
+        """The only orders in this mesh: more keys than an urgent entry holds, or a countermand that goes alone."""
         own = [
             c for c in self.commands.values()
             if c["console"] == entry["console"] and self.began(c) < self.seen[entry["index"]]
         ]
-        return (
-            entry["text"].startswith(r"\xff\x00order") and entry["digest"] not in self.by_digest
-            and not self.targets(entry) and any("urgent" in c["query"] for c in own)
-            and sum(any(account["state"] == "cancelled" for _, account in c["told"]) for c in own) > KEYS_IN_ENTRY_MAX
+        urgent = sum("urgent" in c["query"] and "targets" in c["query"] for c in own)
+        if entry["digest"] in self.by_digest or self.targets(entry) or not urgent:
+            return False
+        if entry.get("order") == "countermand":
+            sent = [e for e in self.log.values() if e.get("order") == "countermand" and e["index"] <= entry["index"]]
+            return entry["proof"] != "none" and sum(e["console"] == entry["console"] for e in sent) <= urgent
+        lacking = sum(
+            "retry_key" in c["query"] and "targets" in c["query"]
+            and (self.entry_of(c) or {"index": INF})["index"] > entry["index"] for c in own
         )
+        return entry.get("order") == "keys" and lacking > KEYS_IN_ENTRY_MAX
 
     def check_log(self):
         for event, entry in self.readings:
@@ -220,7 +226,7 @@ class Judge:
                 event, lambda: entry
             )
             if entry["verdict"] == "order":
-                self.expect(self.is_list_of_keys(entry), "only_what_was_sent", event, lambda: entry)
+                self.expect(self.is_for_an_urgent_command(entry), "only_what_was_sent", event, lambda: entry)
                 continue
             query = command["query"] if command else {}
             self.expect(
@@ -615,7 +621,7 @@ class Judge:
     def check_overtaking(self, older, entry, rivals):
         tries, frozen = older["tries"], self.spells(older["console"], "frozen", ["thawed"])
         for urgent in rivals:
-            other, began = self.entry_of(urgent), self.began(urgent)
+            other, began = self.entry_of(urgent), self.began(urgent) - urgent["query"].get("waited_s", 0)
             if not other or not self.targets(other) & self.targets(entry):
                 continue
 

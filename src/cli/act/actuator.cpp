@@ -427,9 +427,10 @@ void Actuator::take_in(std::vector<Pending> commands) {
         // What it did in a history that is given up may have been later than any of these.
         command.may_be_outdated = state_.has_gone_back;
         const bool lacks_record = state_.was_lost || (is_new_ && command.seen.before_installation);
-        command.may_have_happened = state_.topic.once && (command.cursor == interrupted_ ||
-                                                          command.seen.is_surely_before_installation ||
-                                                          (lacks_record && was_found(command)));
+        command.may_have_happened =
+            state_.topic.once && (command.cursor == interrupted_ ||
+                                  (command.seen.is_surely_before_installation && !is_safe(command)) ||
+                                  (lacks_record && was_found(command)));
         put_unreadable_before(command.index, state_.commands);
         state_.commands.push_back(std::move(command));
     }

@@ -6,6 +6,7 @@
 
 #include "cli/operate/node_target.h"
 #include "core/base/short_text.h"
+#include "core/service/receipt/former_failures.h"
 #include "core/service/receipt/receipt_sheet.h"
 #include "daemon/http/exchange.h"
 #include "daemon/http/url.h"
@@ -17,8 +18,7 @@ namespace {
 constexpr std::size_t reasons_max = sheet_reasons_max - 1;
 constexpr std::size_t burst_max = sheet_outcomes_max - sheet_reasons_max;
 constexpr double burst_s = 5;
-// More would push the newest, which goes first, out of the node's record.
-constexpr std::size_t owed_max = outcomes_kept_max - sheet_reasons_max;
+constexpr std::size_t owed_max = FormerFailures::kept_max;
 
 // An earlier report stands, or the node does not have that entry.
 bool is_final(const ApiReply& reply) {

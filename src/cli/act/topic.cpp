@@ -138,19 +138,36 @@ bool ends_in_name(std::string_view text, const std::vector<std::string>& unit_na
     return false;
 }
 
-// Whether a pair comes first, and no sentence before it. A unit may not know the others' names, so any words
-// pass for one if they have no punctuation, but for the point of such as "Mt.".
-bool starts_with_pair(std::string_view text, const std::vector<std::string>& unit_names) {
-    constexpr std::size_t abbreviation_max = 2;
-    std::string_view name = trimmed(text.substr(0, text.find('=')));
-    if (std::ranges::count(unit_names, plain_name(name), plain_name) > 0) {
+// Whether the first name is this unit's with words before it, or another's that ends alike.
+bool may_hide_own_turn(const Schedule& schedule, std::string_view first,
+                       const std::vector<std::string>& unit_names) {
+    std::vector<std::string> names = unit_names;
+    std::erase_if(names, [](const std::string& name) { return parse_number<unsigned>(name).has_value(); });
+    return ends_in_name(first, names) && std::ranges::none_of(schedule, [&](const Turn& turn) {
+               return std::ranges::count(unit_names, turn.unit, plain_name) > 0;
+           });
+}
+
+// A unit may not know the others' names. So any words pass for one, unless they read as a sentence.
+bool may_be_name(std::string_view words, const Topic& topic, const std::vector<std::string>& unit_names) {
+    constexpr std::array of_sentences{"now"sv,  "immediately"sv, "once"sv, "asap"sv,
+                                      "then"sv, "until"sv,       "later"sv};
+    constexpr std::array abbreviations{"mt"sv, "st"sv, "ft"sv, "pt"sv, "rd"sv, "no"sv};
+    if (std::ranges::count(unit_names, plain_name(words), plain_name) > 0 ||
+        words.find_first_of(word_ends) == std::string_view::npos) {
         return true;
     }
-    while (!name.empty()) {
-        const std::string_view word = take(name, name.find_first_of(word_ends));
-        const std::string_view gap = take(name, name.find_first_not_of(word_ends));
-        if (gap.find_first_not_of(' ') != std::string_view::npos && gap != "." &&
-            (gap != ". " || word.size() > abbreviation_max)) {
+    while (!words.empty()) {
+        const std::string word = plain_name(take(words, words.find_first_of(word_ends)));
+        const std::string_view gap = take(words, words.find_first_not_of(word_ends));
+        const bool is_short = word.size() == 1 || std::ranges::count(abbreviations, word) > 0;
+        const bool goes_on =
+            gap.find_first_not_of(' ') == std::string_view::npos || gap == "." || (gap == ". " && is_short);
+        const auto is_action = [&](const std::string& action) {
+            return word == action || word == "re" + action;
+        };
+        if (!goes_on || std::ranges::count(of_sentences, word) > 0 ||
+            std::ranges::any_of(topic.actions, is_action)) {
             return false;
         }
     }
@@ -243,9 +260,12 @@ Request read_request(std::string_view payload, const Topic& topic,
         return request;
     }
     Request timed = request;
-    take_turn(timed, schedule_in(rest), unit_names);
+    const Schedule schedule = schedule_in(rest);
+    const std::string_view first = trimmed(rest.substr(0, rest.find('=')));
+    take_turn(timed, !topic.once && may_hide_own_turn(schedule, first, unit_names) ? Schedule{} : schedule,
+              unit_names);
     if (request.action == topic.safe) {  // no further words make that fail
-        return !topic.once && timed.start_s && starts_with_pair(rest, unit_names) ? timed : request;
+        return !topic.once && timed.start_s && may_be_name(first, topic, unit_names) ? timed : request;
     }
     return topic.once || means_schedule(rest, topic, unit_names) ? timed : request;
 }

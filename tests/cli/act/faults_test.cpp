@@ -1,7 +1,6 @@
 // Scenes whose timing the model's rounds are too coarse for.
 #include "cli/act/unit_rig.h"
 #include "cli/frame/command.h"
-#include "support/open_bug.h"
 
 namespace emberline::act {
 namespace {
@@ -135,22 +134,13 @@ TEST(Gate, AnOpenWaitsAgainAfterItsNodeWasFrozen) {
     EXPECT_THAT(gate.moves, IsEmpty());
 }
 
-std::size_t answers_to_missed(int count) {
+TEST(Gate, AnswersHundredsOfMissedCommands) {
     UnitRig gate;
-    for (int sent = 0; sent < count; ++sent) {
+    for (int sent = 0; sent < 300; ++sent) {
         gate.add("close");
     }
     gate.step_at({0, 5, 10, 15, 20, 25, 30, 35});
-    return gate.reports.size();
-}
-
-TEST(Gate, AnswersHundredsOfMissedCommands) {
-    EXPECT_EQ(answers_to_missed(240), 240U);
-}
-
-TEST(Gate, OpenBugAndMoreThanItsNodeKeepsReportsOf) {
-    const std::size_t answers = answers_to_missed(300);
-    expect_open_bug([&] { EXPECT_EQ(answers, 300U); });
+    EXPECT_EQ(gate.reports.size(), 300U);
 }
 
 TEST(Event, IsEndedByTheSafeAction) {

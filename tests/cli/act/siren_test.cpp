@@ -160,7 +160,15 @@ TEST(Event, ASafeEventHappensOnceThoughActIsKilledDuringIt) {
     EXPECT_EQ(siren.reports.back(), "1 interrupted");
 }
 
-TEST(Event, OrItsUnitIsSwapped) {
+TEST(Event, ThatIsSafeHappensThoughItsNodeWasEmptiedAfterItWasSent) {
+    UnitRig siren{siren_topic()};
+    siren.add("stop", {{"before_installation", true}, {"vs_installation", "before"}});
+    siren.restart_node();
+    siren.step();
+    EXPECT_EQ(siren.reports, Words{"1 done"});
+}
+
+TEST(Event, ThatIsSafeHappensOnceThoughItsUnitIsSwapped) {
     UnitRig siren{siren_topic()};
     siren.add("stop");
     siren.step();

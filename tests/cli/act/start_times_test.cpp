@@ -135,6 +135,18 @@ TEST(Event, IsEndedByASafeActionThatIsSuperseded) {
     EXPECT_THAT(siren.reports, testing::UnorderedElementsAre("1 stopped", "2 superseded", "3 done"));
 }
 
+TEST(Gate, DoesNotTakeTheOthersTimeIfWordsMayHideItsOwn) {
+    for (const auto& [text, reports] : {std::pair{"close in turn Ridge 4=2 *=600", Words{"1 done"}},
+                                        {"open at ridge-4=600 *=10", Words{"1 no time for this unit"}},
+                                        {"close Gate 4=2 *=600", Words{}},
+                                        {"close North Ridge 4=2 Ridge 4=600", Words{}}}) {
+        UnitRig gate;
+        gate.add(text);
+        gate.step();
+        EXPECT_EQ(gate.reports, reports) << text;
+    }
+}
+
 TEST(Gate, DoesNotOpenAtOnceForAMistypedTimeOfAnother) {
     UnitRig gate;
     gate.add("open gate-3=ten");
@@ -147,7 +159,10 @@ TEST(Gate, ATimedCloseWaitsHoweverAnothersNameIsSpelledButNotBehindASentence) {
                                        {"Mt. Baldy Gate", true},
                                        {"km 4.5", true},
                                        {"now. reopen gate-9", false},
-                                       {"now, then gate-9", false}}) {
+                                       {"now, then gate-9", false},
+                                       {"it. Gate-9", false},
+                                       {"and reopen gate-9", false},
+                                       {"NOW gate-9", false}}) {
         UnitRig gate;
         gate.add("close " + std::string{first} + "=20 Ridge 4=30");
         gate.step();

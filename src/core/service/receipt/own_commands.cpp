@@ -54,6 +54,27 @@ void OwnCommands::note(Fact fact, LogIndex index) {
     }
 }
 
+void OwnCommands::on_delivered(Instant now, const Entry& entry) {
+    if (entry.expires_after_s) {
+        unjudged_.emplace(entry.index, now);
+    }
+    if (unjudged_.size() > kept_max) {
+        unjudged_.erase(unjudged_.begin());
+    }
+}
+
+void OwnCommands::judge_arrivals(
+    const std::function<std::optional<bool>(const Entry&, Instant)>& was_in_time) {
+    std::erase_if(unjudged_, [&](const auto& arrival) {
+        const std::optional<Entry> entry = log_.entry(arrival.first);
+        const std::optional<bool> answer = entry ? was_in_time(*entry, arrival.second) : false;
+        if (answer == true) {
+            note(Fact::came_in_time, arrival.first);
+        }
+        return answer.has_value();
+    });
+}
+
 void OwnCommands::hear_sheet(ReceiptSheet of_own_id) {
     if (!of_own_id.outcomes.empty() && (!heard_ || of_own_id.through >= heard_->through)) {
         heard_ = std::move(of_own_id);

@@ -21,17 +21,21 @@ public:
 
     OwnCommands(const Records& records, WriteQueue& writes, Log& log);
 
-    void note(Fact fact, LogIndex index);  // on_log_changed() saves it
+    void on_delivered(Instant now, const Entry& entry);
+    // A node that has just started may learn an entry's age only after it has come. It is asked until it
+    // knows.
+    void judge_arrivals(const std::function<std::optional<bool>(const Entry&, Instant came)>& was_in_time);
     // These count once the log bears them out.
     void hear_sheet(ReceiptSheet of_own_id);
     void hear_request(NodeId self, const ReceiptRequest& request);
-    void on_log_changed();
+    void on_log_changed();  // it also saves
 
     // It keeps the newest of each kind.
     [[nodiscard]] bool knows(Fact fact, LogIndex index) const;
     [[nodiscard]] std::optional<LogIndex> newest_skipped() const;
 
 private:
+    void note(Fact fact, LogIndex index);
     [[nodiscard]] LogMark mark_for(Fact fact, LogIndex index) const;
     void save();
 
@@ -40,6 +44,7 @@ private:
     std::map<Fact, std::map<LogIndex, LogMark>> facts_;  // in another history an index means another command
     std::optional<ReceiptSheet> heard_;
     std::map<LogIndex, bool> asked_;  // and whether it has failed
+    std::map<LogIndex, Instant> unjudged_;
     bool is_saved_ = true;
 };
 

@@ -9,7 +9,7 @@ namespace emberline {
 inline constexpr std::size_t sheet_outcomes_max = 64;  // some 100 bytes
 inline constexpr std::size_t sheet_reasons_max = 16;
 inline constexpr std::size_t sheet_macs_max = 12;
-// Past this many a target never posts its oldest, and that command stays "delivered".
+// Past this many a target never posts its oldest "done", and that command stays "delivered".
 inline constexpr std::size_t outcomes_kept_max = 256;
 
 struct EntryOutcome {

@@ -26,14 +26,6 @@ constexpr std::chrono::seconds proof_life{30};
 constexpr std::chrono::seconds state_wait{10};
 constexpr std::uint64_t version_max = log_index_max * receipt_versions_per_index;
 
-void add(ReceiptSheet& sheet, EntryOutcome outcome) {
-    if (sheet.outcomes.size() == outcomes_kept_max) {
-        sheet.outcomes.erase(sheet.outcomes.begin());
-    }
-    sheet.through = std::max(sheet.through, outcome.index);
-    sheet.outcomes.push_back(std::move(outcome));
-}
-
 // What the console has, or will get from the sheet that the mesh holds.
 ReceiptState receipt_told(const OpenReceipt& open, const ReceiptSheet* flooded) {
     return std::max(
@@ -58,7 +50,10 @@ std::size_t fitting(auto&& outcomes) {
 }  // namespace
 
 ReceiptWriter::ReceiptWriter(Host host, const Records& records, Seed seed)
-    : host_(std::move(host)), random_(seed), doubted_(records, host_.writes) {
+    : host_(std::move(host)),
+      random_(seed),
+      doubted_(records, host_.writes),
+      former_failures_(records, host_.writes, host_.log.delivered()) {
     if (const auto record = records.find(receipts_key); record != records.end()) {
         recover(record->second);
     }
@@ -93,6 +88,24 @@ void ReceiptWriter::recover(ByteView record) {
     if (const auto sheet = read_receipt_notice(last); sheet && sheet->installation == host_.installation) {
         last_ = std::move(last);
     }
+}
+
+// Old failures go first, so that a run of them pushes out no "done".
+void ReceiptWriter::add(ReceiptSheet& sheet, EntryOutcome outcome) {
+    if (std::vector<EntryOutcome>& kept = sheet.outcomes; kept.size() == outcomes_kept_max) {
+        const auto middle = kept.begin() + outcomes_kept_max / 2;
+        const auto failure = std::ranges::find(kept.begin(), middle, Outcome::failed, &EntryOutcome::outcome);
+        if (failure != middle) {
+            former_failures_.add(failure->index);
+        }
+        kept.erase(failure != middle ? failure : kept.begin());
+    }
+    sheet.through = std::max(sheet.through, outcome.index);
+    sheet.outcomes.push_back(std::move(outcome));
+}
+
+bool ReceiptWriter::has_failed_formerly(LogIndex index) const {
+    return former_failures_.has(index) && index >= host_.log.first_index();
 }
 
 WriteId ReceiptWriter::save() {
@@ -206,7 +219,17 @@ std::optional<Outcome> ReceiptWriter::reported(LogIndex index) const {
             return first.outcome;
         }
     }
-    return std::nullopt;
+    return has_failed_formerly(index) ? std::optional{Outcome::failed} : std::nullopt;
+}
+
+void ReceiptWriter::recall_failures(const ReceiptRequest& request) {
+    for (const OpenReceipt& open : request) {
+        if (open.target == host_.self && has_failed_formerly(open.index) &&
+            std::ranges::count(known_.outcomes, open.index, &EntryOutcome::index) == 0) {
+            add(known_, {open.index, Outcome::failed});
+            unposted_ = std::min(unposted_ + 1, known_.outcomes.size());
+        }
+    }
 }
 
 Outcome ReceiptWriter::report(const EntryOutcome& outcome) {
@@ -271,6 +294,7 @@ void ReceiptWriter::hear_request(Instant now, NodeId console, const ReceiptReque
     if (std::ranges::count(request, host_.self, &OpenReceipt::target) == 0) {
         return;
     }
+    recall_failures(request);
     known_.first = host_.log.first_index();
     const std::vector<EntryOutcome>& outcomes = known_.outcomes;
     const bool is_proven =

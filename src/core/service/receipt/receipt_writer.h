@@ -6,6 +6,7 @@
 #include "core/service/command/judged_log.h"
 #include "core/service/receipt/doubted_reports.h"
 #include "core/service/receipt/flood_pace.h"
+#include "core/service/receipt/former_failures.h"
 #include "core/service/receipt/receipt_board.h"
 #include "core/service/receipt/receipt_mac.h"
 #include "core/service/roster/node_roster.h"
@@ -62,6 +63,9 @@ public:
 
 private:
     void recover(ByteView record);
+    void add(ReceiptSheet& sheet, EntryOutcome outcome);
+    [[nodiscard]] bool has_failed_formerly(LogIndex index) const;
+    void recall_failures(const ReceiptRequest& request);
     WriteId save();
     void take_saved_reports(Instant now);
     void forget_skipped_reports();
@@ -85,6 +89,7 @@ private:
     Host host_;
     Random random_;
     DoubtedReports doubted_;
+    FormerFailures former_failures_;
     ReceiptSheet known_;        // its outcomes are oldest first, and may be more than one notice carries
     std::size_t unposted_ = 0;  // the newest outcomes, which no notice has carried yet
     std::deque<std::pair<WriteId, EntryOutcome>> unsaved_;  // newer than those

@@ -24,15 +24,23 @@ void Receipts::start(Instant now, std::optional<ReceiptDesk::Host> desk) {
 void Receipts::on_log_changed(Instant now) {
     board_.retire_outdated(host_.unit.log.tip().index);
     pace_.follow_log(now, host_.unit.log.tip().index);
-    writer_.on_log_changed(now, [&](const Entry& entry) {
-        if (entry.expires_after_s && host_.is_in_time(now, entry)) {
-            own_commands_.note(OwnCommands::Fact::came_in_time, entry.index);
-        }
-    });
-    own_commands_.on_log_changed();
+    writer_.on_log_changed(now, [&](const Entry& entry) { own_commands_.on_delivered(now, entry); });
+    follow_own_commands(now);
     if (desk_) {
         desk_->on_log_changed();
     }
+}
+
+void Receipts::follow_own_commands(Instant now) {
+    own_commands_.judge_arrivals([&](const Entry& entry, Instant came) -> std::optional<bool> {
+        const Freshness age = host_.freshness(now, entry);
+        if (age.expiry != Expiry::expired) {
+            return age.expiry == Expiry::live || host_.is_caught_up() ? std::optional{true} : std::nullopt;
+        }
+        return age.age_min - host_.pace.real(now - came) <
+               std::chrono::seconds{entry.expires_after_s.value_or(0)};
+    });
+    own_commands_.on_log_changed();
 }
 
 void Receipts::hear(Instant now, const Notice& notice) {
@@ -82,6 +90,7 @@ void Receipts::offer(Instant now, const Notice& notice) {
 }
 
 void Receipts::on_timer(Instant now) {
+    follow_own_commands(now);
     const auto unicast = [this, now](NodeId console, const TargetReceipt& receipt) {
         if (console == host_.unit.self) {
             hear(receipt);

@@ -4,6 +4,7 @@
 #include "core/service/receipt/own_commands.h"
 #include "core/service/receipt/receipt_desk.h"
 #include "core/service/receipt/receipt_writer.h"
+#include "core/time/pace.h"
 
 namespace emberline {
 
@@ -16,7 +17,9 @@ public:
         GossipStore& gossip;
         std::function<bool(Instant, NodeId console, const TargetReceipt&)> unicast;
         std::function<void(const ReceiptSheet&)> on_sheet_of_own_id;  // it may be a twin's
-        std::function<bool(Instant, const Entry&)> is_in_time;
+        std::function<Freshness(Instant, const Entry&)> freshness;
+        std::function<bool()> is_caught_up;
+        Pace pace;
     };
 
     Receipts(Host host, const Records& records, Seed seed);
@@ -43,6 +46,7 @@ public:
 
 private:
     void hear_request(Instant now, const Notice& notice);
+    void follow_own_commands(Instant now);
     void offer(Instant now, const Notice& notice);
 
     Host host_;
