@@ -92,6 +92,27 @@ TEST_F(FreshnessStory, ALeftoverIsOlderThanAGateInstalledInThePowerCut) {
     EXPECT_FALSE(read(gate, 3).first.before_installation);
 }
 
+TEST_F(FreshnessStory, ALeftoverBroadcastTellsItsWaitToo) {
+    mesh.run_for(2min);
+    send(truck, "moves the order");
+    ASSERT_TRUE(delivers(post, 1));
+    mesh.run_for(5s);
+    mesh.cut(FaultKind::partition, {truck});
+    mesh.run_for(30s);
+    mesh.submit(truck, {.payload = {1}, .expiry = std::nullopt});
+    mesh.run_for(5s);
+    mesh.crash(truck);
+    mesh.crash(gate);
+    mesh.act(ActionKind::wipe_disk, gate);
+    mesh.boot(gate);
+    mesh.heal();
+    mesh.run_for(30s);
+    mesh.boot(truck);
+    ASSERT_TRUE(delivers(gate, 2) && delivers(post, 2));
+    EXPECT_TRUE(read(gate, 2).first.before_installation);
+    EXPECT_FALSE(read(post, 2).first.before_installation);
+}
+
 // Counted back on the clock that came last, its sender's wait ends among stamps that no clock ever made.
 TEST_F(FreshnessStory, ALeftoverWhoseSenderWaitedThroughAStepOfTimeIsOlderThanAGateInstalledMeanwhile) {
     constexpr NodeId timekeeper = node(7);

@@ -102,6 +102,11 @@ TEST_F(OwnCommandsStory, ASwappedUnitLearnsWhatFailedAtTheOldOne) {
 
 TEST_F(OwnCommandsStory, AlsoIfAPowerCutHasMadeTheMeshForgetThat) {
     const LogIndex failed = fail_at_gate();
+    for (int count = 0; count < 10; ++count) {
+        const LogIndex of_lamp = tell_gate();
+        mesh.call(gate, [&](Node& unit, Instant now) { unit.report_outcome(now, of_lamp, Outcome::done); });
+        mesh.run_for(5s);
+    }
     std::vector<NodeId> units = mesh.nodes();
     std::ranges::for_each(units, [&](NodeId unit) { mesh.crash(unit); });
     std::erase(units, gate);

@@ -184,8 +184,7 @@ class Judge:
             sent = [e for e in self.log.values() if e.get("order") == "countermand" and e["index"] <= entry["index"]]
             return entry["proof"] != "none" and sum(e["console"] == entry["console"] for e in sent) <= urgent
         lacking = sum(
-            "retry_key" in c["query"] and "targets" in c["query"]
-            and (self.entry_of(c) or {"index": INF})["index"] > entry["index"] for c in own
+            "targets" in c["query"] and (self.entry_of(c) or {"index": INF})["index"] > entry["index"] for c in own
         )
         return entry.get("order") == "keys" and lacking > KEYS_IN_ENTRY_MAX
 

@@ -37,6 +37,14 @@ void put_unreadable_before(LogIndex index, std::vector<Pending>& commands) {
     }
 }
 
+void note_read_through(LogIndex index, std::vector<Pending>& commands) {
+    for (Pending& command : commands) {
+        if (command.is_safe && command.request.start_s && !command.moved_in) {
+            command.read_through = std::max(command.read_through, index);
+        }
+    }
+}
+
 // It has skipped that entry, or has been emptied and is yet to refill it.
 bool only_lacks(const NodeView& view, LogIndex index) {
     return index < view.first_index || (index > view.delivered && !view.is_caught_up);
@@ -72,7 +80,8 @@ Actuator::Actuator(Topic topic, std::optional<double> late_max_s, TopicState sav
       reporter_(node_, around_.now_s),
       state_(std::move(saved)),
       late_max_s_(late_max_s),
-      situation_{.once = topic.once, .now_s = around_.now_s(), .boot = around_.boot},
+      situation_{
+          .once = topic.once, .now_s = around_.now_s(), .started_s = around_.now_s(), .boot = around_.boot},
       interrupted_(state_.begun),
       is_new_(state_.unit == no_node),
       cursor_(state_.cursors.empty() ? "" : state_.cursors.back()) {
@@ -189,6 +198,7 @@ void Actuator::look() {
             keep_last(state_.cursors, cursors_max);
         }
         take_in(std::move(reading.commands));
+        note_read_through(reading.newest, state_.commands);
     });
     if (failure_) {
         node_clock_s_.reset();
@@ -275,7 +285,6 @@ bool Actuator::read_again(const Inbox& inbox, const InboxReading& reading, Pendi
             again->seen.is_proven = again->seen.applies = true;
         }
         renew(command, std::move(*again));
-        command.read_through = inbox.view.delivered;
         return true;
     }
     if (is_safe_position) {
@@ -290,8 +299,7 @@ bool Actuator::read_again(const Inbox& inbox, const InboxReading& reading, Pendi
     Pending unseen = command;
     unseen.seen.since_stamp_s.reset();
     unseen.seen.precedes_skipped =
-        command.request.start_s &&
-        reading.skipped > std::max(state_.commands.back().index, command.read_through);
+        command.request.start_s && reading.skipped > std::max(command.index, command.read_through);
     renew(command, std::move(unseen));
     return true;
 }

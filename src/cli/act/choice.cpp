@@ -50,8 +50,9 @@ bool is_due(const Pending& command) {
 }
 
 bool may_await_its_topic(const Pending& command, const Situation& now) {
-    return command.fits_no_topic() && command.was_found &&
-           now.now_s - command.first_seen_s < (command.seen.before_installation ? setting_up_s : settle_s);
+    const double wait_s = command.seen.before_installation && command.was_found ? setting_up_s : settle_s;
+    return command.fits_no_topic() &&
+           now.now_s - (command.was_found ? command.first_seen_s : now.started_s) < wait_s;
 }
 
 Ruling rule_on_expiry(Expiry expiry) {

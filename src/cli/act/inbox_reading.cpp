@@ -183,6 +183,7 @@ std::optional<InboxReading> Inbox::read_after(const std::string& cursor) const {
         reading.end = entries.back().at("cursor");
     }
     for (const Json& entry : entries) {
+        reading.newest = entry.at("index");
         if (std::optional<Pending> pending = pending_of(entry, *this)) {
             reading.commands.push_back(std::move(*pending));
         }

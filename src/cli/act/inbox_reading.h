@@ -33,6 +33,7 @@ struct InboxReading {
     double clock_s = 0;             // steady within that
     LogIndex live = 0;              // as in Situation
     LogIndex off_roster = 0;
+    LogIndex newest = 0;   // of any topic, or of none
     LogIndex skipped = 0;  // the newest command to the unit that its node knows it has skipped
 };
 

@@ -41,13 +41,13 @@ struct Pending {
     bool may_be_outdated = false;         // by a move of which the record is gone
     bool may_have_happened = false;       // an event, of which the outcome is not on record
     std::optional<std::string> moved_in;  // the boot in which the program last ran for it
+    LogIndex read_through = 0;            // the newest command to the unit that was read as it waited
 
     bool is_safe = false;
     std::vector<std::string> partners;  // the unit's other topics that it is for
     Sighting seen;
-    LogIndex read_through = 0;  // no command until there has gone unseen since this one
-    bool was_found = false;     // due when the unit started, so it is the position to take
-    bool was_early = false;     // seen before its start time; if it is unsafe, since its node started
+    bool was_found = false;  // due when the unit started, so it is the position to take
+    bool was_early = false;  // seen before its start time; if it is unsafe, since its node started
     std::optional<LogIndex> known_at_start;  // no later entry was given before its start time
     bool keeps_time = false;                 // this process counts its wait, if the node cannot
     bool is_doubted = false;

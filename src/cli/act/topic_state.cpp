@@ -41,6 +41,7 @@ void to_json(Json& json, const Pending& command) {
             {"wait_done_s", wait_done_s(command)},
             {"may_be_outdated", command.may_be_outdated},
             {"may_have_happened", command.may_have_happened},
+            {"read_through", command.read_through},
             {"moved_in", command.moved_in ? Json(*command.moved_in) : Json{}}};
 }
 
@@ -53,6 +54,7 @@ void from_json(const Json& json, Pending& command) {
                .is_timely = json.at("is_timely"),
                .may_be_outdated = json.at("may_be_outdated"),
                .may_have_happened = json.at("may_have_happened"),
+               .read_through = json.value("read_through", LogIndex{}),
                .seen = {.is_proven = json.at("awaits_proof") == false,
                         .awaits_proof = json.at("awaits_proof"),
                         .applies = json.at("applies"),

@@ -67,6 +67,20 @@ TEST(LostHistory, ATimedCloseOutlivesWhatItsNodeSkippedUnlessThatHasALaterComman
     }
 }
 
+TEST(LostHistory, ACommandThatItHadReadAndIgnoredIsNotSuchAOne) {
+    UnitRig gate;
+    gate.add("close *=60");
+    gate.step();
+    gate.add("sound", {{"zone", "west"}});
+    gate.step();
+    gate.log.clear();
+    gate.status["first_index"] = 3;
+    gate.newest_skipped = 2;
+    gate.restart();
+    gate.step_at({10, 60, 100});
+    EXPECT_EQ(gate.moves, Words{"close"});
+}
+
 // Its node takes that cursor, and gives an empty answer for that entry.
 TEST(LostHistory, ActAsksForNoEntryThatItsNodeHasSkipped) {
     UnitRig gate;

@@ -139,6 +139,17 @@ TEST_F(TwoTopics, ASwappedGateTakesItsPositionThoughTheOtherStartsLaterButNotHou
     }
 }
 
+TEST_F(TwoTopics, OneThatHasJustStartedRefusesNothingThatMayBeTheOthers) {
+    const std::vector<OtherTopic> both = std::exchange(others, {});
+    restart();
+    step();
+    add("door open");
+    step_at({1});
+    others = both;
+    step_at({2, 30});
+    EXPECT_EQ(reports, Words{});
+}
+
 TEST_F(TwoTopics, ACloseDoesNotWaitForThat) {
     others.clear();
     add("close");

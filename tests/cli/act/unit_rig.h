@@ -28,8 +28,9 @@ class UnitRig {
 public:
     // It has looked at its empty log, so what comes now is news.
     explicit UnitRig(Topic own = gate_topic()) : topic(std::move(own)) {
+        now_s = -settle_s;
         restart();
-        step();
+        step_at({0});
     }
 
     void restart() {

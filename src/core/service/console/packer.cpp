@@ -34,7 +34,7 @@ void set_wait(Entry& entry, Duration wait, bool is_whole) {
     const std::int64_t seconds = std::chrono::ceil<std::chrono::seconds>(wait).count();
     entry.waited_s =
         is_whole && seconds < waited_unknown ? static_cast<std::uint8_t>(seconds) : waited_unknown;
-    if (entry.waited_s == waited_unknown && (entry.zone || !entry.targets.empty() || entry.expires_after_s)) {
+    if (entry.waited_s == waited_unknown) {
         entry.long_wait_s =
             static_cast<std::uint32_t>(std::clamp<std::int64_t>(seconds, 0, carried_seconds_max));
     }
@@ -55,7 +55,10 @@ void Packer::date(Entry& entry, const BookedCommand& command, Instant leaves, St
             std::chrono::floor<std::chrono::seconds>(pace_.real(std::max(*expiry - leaves, Duration{})))
                 .count();
     }
-    if (submission.has_unknown_wait) {
+    // All of mesh time would tell its readers nothing.
+    const bool is_undated_broadcast = !command.submitted && command.came_at.value_or(0) == 0 && !entry.zone &&
+                                      entry.targets.empty() && !entry.expires_after_s;
+    if (submission.has_unknown_wait || is_undated_broadcast) {
         entry.waited_s = waited_unknown;
     } else if (!command.submitted) {
         set_wait(entry, pace_.real((mesh_time_at(leaves) - command.came_at.value_or(0)) * stamp_tick), false);

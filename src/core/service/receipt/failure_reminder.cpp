@@ -1,10 +1,13 @@
 #include "core/service/receipt/failure_reminder.h"
 
+#include <set>
+
 namespace emberline {
 
 namespace {
 constexpr unsigned looks_between = 10;
-constexpr int commands_of_a_target_max = 4;  // its newest, since it may have several topics
+constexpr std::size_t failures_of_a_target_max =
+    8;  // its newest that differ, since it may have several topics
 }  // namespace
 
 void FailureReminder::look() {
@@ -31,20 +34,20 @@ ReceiptRequest FailureReminder::with_reminders(ReceiptRequest request) const {
 }
 
 ReceiptRequest FailureReminder::forgotten() const {
-    const auto has_failure = [](const auto& booked) {
-        return std::ranges::count(booked.second.progress.receipts, ReceiptState::failed, &Receipt::state) > 0;
-    };
     const auto& commands = book_.by_sequence();
-    const auto oldest = std::ranges::find_if(commands, has_failure);
     ReceiptRequest failures;
-    std::map<NodeId, int> newer;
-    for (auto booked = commands.end(); booked != oldest && failures.size() < request_receipts_max;) {
-        const CommandUpdate& progress = (--booked)->second.progress;
-        if (!progress.index || !book_.has_checked_index(progress.ticket)) {
-            continue;
-        }
+    std::map<NodeId, std::set<Bytes>> newer;
+    for (auto booked = commands.rbegin(); booked != commands.rend() && failures.size() < request_receipts_max;
+         ++booked) {
+        const CommandUpdate& progress = booked->second.progress;
         for (const Receipt& receipt : progress.receipts) {
-            if (newer[receipt.target]++ < commands_of_a_target_max && receipt.state == ReceiptState::failed &&
+            if (receipt.state != ReceiptState::failed || !progress.index ||
+                !book_.has_checked_index(progress.ticket)) {
+                continue;
+            }
+            std::set<Bytes>& payloads = newer[receipt.target];
+            if (payloads.size() < failures_of_a_target_max &&
+                payloads.insert(booked->second.submission.payload).second &&
                 receipt_for(board_.sheet_of(receipt.target).value_or(ReceiptSheet{}), *progress.index) !=
                     ReceiptState::failed) {
                 failures.push_back({.target = receipt.target, .index = *progress.index, .failed = true});

@@ -1,0 +1,36 @@
+#include "cli/act/unit_rig.h"
+#include "support/open_bug.h"
+
+namespace emberline::act {
+namespace {
+
+TEST(ActOpenBug, ASkippedOpenCallsATimedCloseOffThoughNoConsoleAsksForItsReceipt) {
+    UnitRig gate;
+    gate.add("close *=60");
+    gate.step();
+    gate.log.clear();
+    gate.status.update({{"delivered", 2}, {"first_index", 3}});  // the second was "open"
+    gate.step_at({10, 60, 100});
+    expect_open_bug([&] { EXPECT_EQ(gate.moves, Words{}); });
+}
+
+TEST(ActOpenBug, ASwappedSirenAnswersAStopThatTheOldOneNeverGot) {
+    UnitRig siren{siren_topic()};
+    siren.add("stop");
+    siren.swap();
+    siren.step_at({0, 10, 30});
+    expect_open_bug([&] { EXPECT_EQ(siren.reports.size(), 1U); });
+}
+
+TEST(ActOpenBug, AZonesCloseIsTakenUpInASuccessorThatWasMadeFromARelay) {
+    UnitRig gate;
+    gate.add("close",
+             {{"zone", "north"}, {"proof", "signature"}, {"verdict", "unknown"}, {"authenticated", false}});
+    gate.status["inherited"] = 1;
+    gate.reboot();
+    gate.step_at({0, 10, 30});
+    expect_open_bug([&] { EXPECT_EQ(gate.moves, Words{"close"}); });
+}
+
+}  // namespace
+}  // namespace emberline::act

@@ -1,0 +1,19 @@
+"""Two soaks that have shown bugs. Their timing is real, so only rules that need no speed are judged."""
+
+import re
+import subprocess
+import sys
+
+import pytest
+
+RULES = {"one_order", "stamp_order", "delivered_once", "applies_is_proven", "expired_unless_live",
+         "before_unless_after", "waiting_command_passes_for_new", "old_entry_passes_for_new",
+         "new_entry_passes_for_old"}
+
+
+@pytest.mark.parametrize("seed", [910010, 940002])
+def test_the_log_and_its_dating_are_true(emberline, repository, seed):
+    command = [sys.executable, "-m", "tests.soak", emberline, "--seed", str(seed)]
+    result = subprocess.run(command, cwd=repository, capture_output=True, text=True)
+    assert "HELD:" in result.stdout or "BROKEN:" in result.stdout, result.stdout + result.stderr
+    assert not RULES & set(re.findall(r"broken (\w+),", result.stdout)), result.stdout
