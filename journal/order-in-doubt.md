@@ -30,7 +30,7 @@ A checksum ties the date to the command's words, so that a new command under an 
 
 Consoles heed the dates and the log does not. So a retry other than "open" or "stop" can still follow, if its console is too far behind to read the urgent entry in time. Waiting on would let a "close" expire for a conflict that is rare.
 
-Heeding every date lost an urgent "close" to a "lamp on". So the date's two spare bits tell whether the entry moves gates or sirens. A long urgent entry tells its date too, though that costs it a signature and a second frame.
+Heeding every date lost an urgent "close" to a "lamp on". So the date's two spare bits tell whether the entry moves gates or sirens. Taking two unknown words for alike lost an urgent "lower" in the same way, so such a retry can still follow. A long urgent entry tells its date too, though that costs it a signature and a second frame.
 
 ## What cannot be told
 

@@ -4,6 +4,6 @@
 
 **Cause.** It waited 3 s at most, and so did an "open" once any other command waited.
 
-**Fix.** An "open" or "stop" never goes unchecked. It is given up once it has held a command for its targets for 15 s, and an urgent one passes it. Other routine retries wait 15 s, or until 15 s before their expiry.
+**Fix.** An "open" or "stop" never goes unchecked. It is given up once it has held a command for its targets for 15 s, or a "close" for 3 s, and an urgent one passes it. Other routine retries wait 15 s, or until 15 s before their expiry.
 
 **Test.** `KeyDate.ARetriedOpenWaits…` and the two after it.

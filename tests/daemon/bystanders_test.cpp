@@ -32,6 +32,19 @@ TEST(Bystanders, AZoneIsConfirmedByTheUnitsThatAct) {
     EXPECT_TRUE(confirms("sound siren-4=5", {{"door", delivered}, {"horn", done}}));
 }
 
+TEST(Bystanders, AGateIsNotOvertakenByItsZonesSoundThoughNoMemberIsKnownAsASiren) {
+    const auto spares_the_gate = [](std::string_view text) {
+        Directory directory;
+        directory.add({.id = NodeId{1}, .zones = {"north"}, .kind = "gate"});
+        Submission urgent{.payload = {text.begin(), text.end()}, .zone = "north"};
+        sort_by_kinds(urgent, RosterLog{FoundingRoster{directory}});
+        return urgent.bystanders == std::vector{NodeId{1}};
+    };
+    EXPECT_TRUE(spares_the_gate("sound"));
+    EXPECT_TRUE(spares_the_gate("siren stop"));
+    EXPECT_FALSE(spares_the_gate("stop"));
+}
+
 TEST(Bystanders, NoUnitThatMightActIsLeftOut) {
     EXPECT_FALSE(confirms("close", {{"gate", done}, {"door", delivered}}));
     for (const char* const kind : {"", "valve", "gates", "boom-gate", "portón", "gate-relay"}) {

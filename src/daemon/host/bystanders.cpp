@@ -19,15 +19,17 @@ Family counterpart_of(Family meant) {
     return meant == Family::barrier ? Family::alarm : Family::barrier;
 }
 
+bool mentions_an_alarm(const Bytes& payload) {
+    const std::string text{payload.begin(), payload.end()};
+    return boost::icontains(text, "siren") || boost::icontains(text, "horn") ||
+           boost::icontains(text, "alarm");
+}
+
 // As "close the gates and sound the sirens" does. A "stop" may be a gate's own, or a bus's.
 bool also_speaks_to_others(const Bytes& payload, Family meant) {
     const Family others = counterpart_of(meant);
-    const auto mentions = [&](std::string_view word) {
-        return boost::icontains(std::string{payload.begin(), payload.end()}, word);
-    };
     return std::ranges::any_of(possible_actions_in(payload), [&](const std::string& word) {
-        return family_of_action(word) == others &&
-               (word != "stop" || mentions("siren") || mentions("horn") || mentions("alarm"));
+        return family_of_action(word) == others && (word != "stop" || mentions_an_alarm(payload));
     });
 }
 
@@ -79,10 +81,16 @@ void sort_by_kinds(Submission& submission, const RosterLog& roster) {
         progress.receipts.push_back({.target = unit});
     }
     mark_bystanders(submission, roster, progress);
+    const bool may_stop_gates = action == "stop" && !mentions_an_alarm(submission.payload);
     for (const Receipt& receipt : progress.receipts) {
-        if (receipt.stands_by) {
+        const Family own = family_of_kind(roster.label_at(receipt.target, end_of_log).kind);
+        const bool is_by_zone =
+            !submission.zone.empty() ||
+            (submission.named_units && std::ranges::count(*submission.named_units, receipt.target) == 0);
+        // Its receipt is awaited if no member is known to be meant, but it need not lose its own commands.
+        if (receipt.stands_by || (is_by_zone && own == counterpart_of(meant) && !may_stop_gates)) {
             submission.bystanders.push_back(receipt.target);
-        } else if (family_of_kind(roster.label_at(receipt.target, end_of_log).kind) == meant) {
+        } else if (own == meant) {
             submission.addressees.push_back(receipt.target);
         }
     }

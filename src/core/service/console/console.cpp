@@ -181,6 +181,8 @@ std::optional<SubmitResult> Console::answer_retry(Instant now, const Submission&
                 was_in_doubt ? *book_.find(booked->progress.ticket) : book_.add(now, submission);
             if (!queue_.settle_by(earlier, command)) {
                 book_.set_state(command, CommandState::in_doubt);  // the card has failed between two reads
+            } else if (!was_in_doubt && command.progress.index) {
+                queue_.add_as_logged(command);
             }
             return repeated(command);
         }

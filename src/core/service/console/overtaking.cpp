@@ -35,9 +35,15 @@ bool names_a_zone(const CommandRecord& command) {
 }
 
 // The log knows no topics, so what may be a "close" gives way only to a command that moves the same.
-bool gives_way_by_date(const Submission& retry, Moves later) {
-    return retry.ends_protection || (retry.moves == later && later != Moves::both) ||
-           (retry.moves == Moves::unknown && !retry.urgent);
+bool gives_way_by_date(const Submission& older, Moves later) {
+    if (older.ends_protection && !older.first_try) {
+        return true;
+    }
+    if (older.moves == Moves::unknown) {
+        return !older.urgent;
+    }
+    return later == older.moves || later == Moves::both ||
+           (older.moves == Moves::both && later != Moves::unknown && !older.urgent);
 }
 
 // Another try of it goes by the roster of its own time.
@@ -88,6 +94,25 @@ bool cancel_targets(CommandRecord& command, const auto& is_taken) {
     const std::size_t left = remaining_targets(command).size();
     if (command.submission.if_quiet_since || left == 0 ||
         (is_to_zone(command) && receipts.size() - left > exceptions_max(command.submission))) {
+        withdraw_all_targets(command);
+        return false;
+    }
+    return true;
+}
+
+// Its bystanders must not use up the few members that a command to a zone can leave out.
+bool cancel_by_date(CommandRecord& command, const std::vector<NodeId>& units) {
+    const auto stands_by = [&](NodeId unit) {
+        return is_to_zone(command) && std::ranges::binary_search(command.submission.bystanders, unit);
+    };
+    const auto is_taken = [&](NodeId unit) {
+        return std::ranges::count(units, unit) > 0 && !stands_by(unit);
+    };
+    if (std::ranges::none_of(remaining_targets(command), is_taken)) {
+        return true;
+    }
+    cancel_targets(command, is_taken);
+    if (std::ranges::all_of(remaining_targets(command), stands_by)) {
         withdraw_all_targets(command);
         return false;
     }
@@ -287,12 +312,13 @@ void Overtaker::note_taken_by_log(CommandRecord& command) const {
 
 std::vector<Entry> Overtaker::later_by_date(const CommandRecord& command) const {
     const Submission& own = command.submission;
-    if (!own.key_date || is_first_try(command)) {
+    if (!own.key_date || (own.first_try && !own.ends_protection)) {
         return {};
     }
     std::vector<Entry> later = log_.repeats.urgent_since(*own.key_date);
     std::erase_if(later, [&](const Entry& urgent) {
-        return !gives_way_by_date(own, given_after(urgent, *own.key_date).value()) ||
+        return (own.first_try && tries_.is_own(urgent)) ||
+               !gives_way_by_date(own, given_after(urgent, *own.key_date).value()) ||
                urgent.verdict == Verdict::overridden || (urgent.zone && !log_.knows_members(urgent));
     });
     return later;
@@ -315,7 +341,7 @@ bool Overtaker::make_way(BookedCommand& command) {
     }
     for (Entry& later : later_by_date(command)) {
         const std::vector<Receipt> before = command.progress.receipts;
-        const bool has_some_left = take_units(command, {later});
+        const bool has_some_left = cancel_by_date(command, units_of(later));
         if (command.progress.receipts == before) {
             continue;
         }

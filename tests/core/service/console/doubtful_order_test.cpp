@@ -108,12 +108,34 @@ TEST(KeyDate, AnUrgentRetryBehindANewerOneStillReachesItsOtherTargets) {
     EXPECT_THAT(rest.targets, testing::ElementsAre(valve));
 }
 
+TEST(KeyDate, AnOpenThatWasHeldUpDoesNotFollowItsSendersCloseAtAnotherConsole) {
+    for (const Moves moves : {Moves::gates, Moves::sirens}) {
+        ConsoleRig first{1, NodeId{1}};
+        ConsoleRig second{2, NodeId{2}};
+        Submission open = dated(10, lasting("open", {pump}));
+        open.first_try = open.ends_protection = true;
+        open.moves = Moves::gates;
+        const Ticket ticket = first.submit(open);
+        Submission later = dated(20, urgent(moves == Moves::gates ? "close" : "sound", {pump}));
+        later.moves = moves;
+        second.admit();
+        second.submit(later);
+        first.admit();
+        EXPECT_FALSE(first.queue().has_next());
+        first.deliver(second.stamp_entry());
+        first.be_heard();
+        first.stamp();
+        EXPECT_EQ(first.state(ticket), moves == Moves::gates ? cancelled : pending);
+    }
+}
+
 TEST(KeyDate, AnotherConsolesCommandHoldsBackNoRetryOfAnUrgentClose) {
     ConsoleRig second{1, NodeId{1}};
     ConsoleRig third{2, NodeId{2}};
     second.admit();
     second.submit(dated(20, urgent("lamp on", {pump})));
     third.deliver(second.stamp_entry());
+    EXPECT_EQ(third.state(third.submit(dated(11, urgent("lower", {pump})))), queued);
     Submission close = dated(10, urgent("close", {pump}));
     close.moves = Moves::gates;  // as its host finds
     EXPECT_EQ(third.state(third.submit(close)), queued);
@@ -194,6 +216,28 @@ TEST(KeyDate, AThirdConsoleHoldsBackAnOlderSoundForAStopAndNotForAClose) {
         sound.moves = Moves::sirens;
         EXPECT_EQ(third.state(third.submit(sound)) == queued, moves == Moves::gates);
     }
+}
+
+TEST(KeyDate, OneForBothKindsGivesWayToEitherButNotOverBystanders) {
+    ConsoleRig second{1, NodeId{1}};
+    ConsoleRig third{2, NodeId{2}};
+    Submission open = dated(20, urgent("open"));
+    open.moves = Moves::gates;
+    for (std::uint16_t unit = 10; unit < 20; ++unit) {
+        open.targets.push_back(NodeId{unit});
+    }
+    second.admit();
+    second.submit(open);
+    third.deliver(second.stamp_entry());
+    Submission both = dated(10, lasting("close and sound", {open.targets.front()}));
+    both.moves = Moves::both;
+    EXPECT_NE(third.state(third.submit(both)), queued);
+    Submission close = dated(11, lasting("close", open.targets));
+    close.targets.push_back(pump);
+    close.zone = "north";
+    close.moves = Moves::gates;
+    close.bystanders = open.targets;
+    EXPECT_EQ(third.state(third.submit(close)), queued);
 }
 
 TEST(KeyDate, WhatADateHasStoppedIsVoidIfItsFirstConsoleReturnsWithIt) {

@@ -66,6 +66,41 @@ TEST(Precedence, ATrueWaitDoesNotMakeTheFirstTryPassForARetry) {
     EXPECT_EQ(rig.state(open), cancelled);
 }
 
+TEST(Precedence, OneThatTheLogAnswersAtOnceStillOvertakesWhatIsOlderThanItsEntry) {
+    ConsoleRig rig;
+    ConsoleRig other{1, NodeId{2}};
+    const Ticket older = rig.submit(lasting("open", {gate}));
+    rig.logged_by = rig.now += 5s;
+    Submission close = keyed('1', urgent("close", {gate}));
+    close.first_try = true;
+    other.admit();
+    other.submit(close);
+    rig.deliver(other.stamp_entry());
+    rig.now += 5s;
+    const Ticket newer = rig.submit(lasting("open", {gate}));
+    rig.submit(close);
+    EXPECT_EQ(rig.state(older), cancelled);
+    EXPECT_EQ(rig.state(newer), queued);
+}
+
+TEST(Precedence, AnUrgentCloseThatMayLoseSomeTargetsAwaitsFreshWordOfTheLog) {
+    ConsoleRig rig;
+    ConsoleRig other{1, NodeId{2}};
+    rig.admit();
+    rig.be_heard();
+    Submission open = keyed('2', urgent("open", {gate}));
+    open.first_try = true;
+    rig.submit(keyed('1', urgent("close", {gate, siren})));
+    rig.submit(open);
+    ASSERT_FALSE(rig.queue().has_next());
+    other.admit();
+    other.submit(open);
+    rig.deliver(other.stamp_entry());
+    const Entry rest = rig.deliver(rig.stamp_entry());
+    EXPECT_EQ(rest.verdict, Verdict::applies);
+    EXPECT_THAT(rest.targets, ElementsAre(siren));
+}
+
 TEST(Precedence, TwoCommandsWithOneRoughDateKeepTheirOrder) {
     ConsoleRig rig;
     rig.submit(after(900ms, urgent("close", {gate})));
