@@ -4,10 +4,12 @@
 
 **Cause.** `Timeline::adopt` moved an empty log to any higher view. After a rightful order that is right.
 
-**Fix.** A history that knows of a split, has no console and has logged nothing calls itself a dead end, and nobody takes its checkpoints. It saves that, since a power cut ends the alarm. It holds no command, so passing it over loses none.
+**Fix.** A history that knows of a split, has no console and has logged nothing calls itself a dead end, and nobody takes its checkpoints. It saves that, since a power cut ends the alarm.
+
+At first it looked only at the entries since the last order. The tester of the seats then gave two rightful orders, with a command between them, and a new console joined the voters that the first had given up. It now looks back to the first order (`DeadEnd.*`).
 
 **Rejected.** Giving no checkpoint at all: the sound side learns of the split by refusing one. Staying a dead end for good: once the operator has emptied the other side, it is the only history.
 
 **Tests.** `LapsedGoOnStory.AnEmptiedConsoleJoins…` and the two after it.
 
-**Left.** A unit can still join the relay before the alarm is up, and the relay [must be emptied](needless-go-on-strands-relays.md).
+**Left.** A unit can still join the relay before the alarm is up, or in a mesh that has had an earlier `go-on`. The relay [must be emptied](needless-go-on-strands-relays.md).

@@ -31,7 +31,8 @@ void record_resumption(View& next, const View& ended, LogPosition tip) {
 }
 
 bool is_unused(const View& view, LogPosition tip) {
-    return view.sources.empty() && !view.resumptions.empty() && view.resumptions.back().tip == tip;
+    return view.sources.empty() && !view.resumptions.empty() && view.resumptions.front().follows == 0 &&
+           view.resumptions.front().tip == tip;
 }
 
 bool leads_to(const Checkpoint& checkpoint, const CommittedState& ours, LogPosition tip) {
