@@ -8,6 +8,8 @@
 
 At first it looked only at the entries since the last order. The tester of the seats then gave two rightful orders, with a command between them, and a new console joined the voters that the first had given up. It now looks back to the first order (`DeadEnd.*`).
 
+**Cost.** If the order was rightful and the operator empties the other side, those units join only once the alarm has lapsed. That took 191 s in one run.
+
 **Rejected.** Giving no checkpoint at all: the sound side learns of the split by refusing one. Staying a dead end for good: once the operator has emptied the other side, it is the only history.
 
 **Tests.** `LapsedGoOnStory.AnEmptiedConsoleJoins…` and the two after it.
