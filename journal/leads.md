@@ -14,8 +14,8 @@ Three that promised a wrong answer were real, and are fixed: [a late start betwe
 - A unit may be named "Node 4", as nameless unit 4 is shown. A roster's `Name` wins over `Unit name`, and a column `zone 2` is ignored.
 - The story of two logs whose gaps complete each other passes by radio even without its cure, so the radio may serve doubted entries. The fault search's copied field did not fail in 16 seeds without sittings.
 - An empty unit that follows a stray and then starts over keeps the stray's notices.
-- A retry that its key's date has stopped is not logged as stopped, so the first console can return and send it. That was seen, and has no test.
-- A shared command may be confirmed before a second topic's first start. `open gate-3=ten` may open other gates at once. An urgent "stop" to a zone may cancel its gates' queued "close".
+- `CountermandModel` with plain keys lets an older urgent command follow at seed 23904, which is untraced. With "open" alone it loses one to a doubt at seed 1110.
+- A shared command may be confirmed before a second topic's first start. `open gate-3=ten` may open other gates at once.
 
 ## Faults that nobody has combined
 

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "core/support/console_rig.h"
+#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -238,6 +239,30 @@ TEST(KeyDate, OneForBothKindsGivesWayToEitherButNotOverBystanders) {
     close.moves = Moves::gates;
     close.bystanders = open.targets;
     EXPECT_EQ(third.state(third.submit(close)), queued);
+}
+
+TEST(KeyDate, OpenBugAThirdConsoleHoldsBackAnUrgentRetryInUnknownWords) {
+    ConsoleRig second{1, NodeId{1}};
+    ConsoleRig third{2, NodeId{2}};
+    second.admit();
+    second.submit(dated(20, urgent("drain", {pump})));
+    third.deliver(second.stamp_entry());
+    const Ticket fill = third.submit(dated(10, urgent("fill", {pump})));
+    expect_open_bug([&] { EXPECT_NE(third.state(fill), queued); });
+}
+
+TEST(KeyDate, OpenBugARetryThatCannotWaitForTheLogFollowsNoUrgentOne) {
+    ConsoleRig second{1, NodeId{1}};
+    ConsoleRig third{2, NodeId{2}};
+    second.admit();
+    second.submit(dated(20, urgent("drain", {pump})));
+    second.deliver(second.stamp_entry());
+    third.submit(dated(10, lasting("fill", {pump})));
+    third.log.tip.index = 1;
+    third.admit();
+    third.queue().on_timer(third.now += 15s);
+    const Entry fill = second.deliver(third.stamp_entry());
+    expect_open_bug([&] { EXPECT_NE(fill.verdict, Verdict::applies); });
 }
 
 TEST(KeyDate, WhatADateHasStoppedIsVoidIfItsFirstConsoleReturnsWithIt) {

@@ -246,6 +246,25 @@ TEST(Precedence, AndItDoesNotExpireForTheSakeOfThat) {
     EXPECT_TRUE(open_entry(2501, rig.stamp_entry()).zone);
 }
 
+TEST(Precedence, OpenBugNorDoesItThenLoseItsOtherTargets) {
+    ConsoleRig rig;
+    ConsoleRig other{1, NodeId{2}};
+    Submission close = urgent("close", {gate, siren});
+    close.expiry = expiry_default;
+    Submission open = keyed('2', urgent("open", {gate}));
+    other.admit();
+    other.submit(open);
+    other.deliver(other.stamp_entry());
+    open.first_try = true;
+    rig.submit(close);
+    rig.submit(open);
+    rig.log.tip.index = 1;
+    rig.admit();
+    rig.queue().on_timer(rig.now += 15s);
+    const Entry entry = other.deliver(rig.stamp_entry());
+    expect_open_bug([&] { EXPECT_EQ(entry.verdict, Verdict::applies); });
+}
+
 TEST(Precedence, NearItsExpiryItStillGoesOnlyOnceItCanYieldToEachLaterOne) {
     ConsoleRig rig;
     Submission fill = to_north(urgent("fill", {gate, siren}));
