@@ -144,6 +144,20 @@ TEST(EventStory, AConsoleThatLacksEntriesTakesItAllTheSame) {
     EXPECT_TRUE(hears_within(mesh, node(2), 1, 5s));
 }
 
+TEST(EventStory, AConsoleThatHearsItLateGivesItTheSamePlaceInTheLog) {
+    Mesh mesh{field(yard_of(7), 2)};
+    warm_up(mesh);
+    ASSERT_TRUE(makes_progress(mesh));
+    mesh.crash(node(2));
+    const LogIndex next = mesh.delivered_count(node(1)) + 1;
+    raise_at(mesh, node(3), "FIRE");
+    mesh.run_for(5s);
+    ASSERT_TRUE(makes_progress(mesh));
+    mesh.boot(node(2));
+    ASSERT_TRUE(hears_within(mesh, node(2), 1, 30s));
+    mesh.call(node(2), [&](Node& at, Instant now) { EXPECT_EQ(at.events(now).at(0).heard_before, next); });
+}
+
 TEST(EventStory, AConsoleThatSleptTellsItAgain) {
     for (const Duration sleep : {60s, 122s, 600s}) {
         Mesh mesh{field(yard_of(7), 2)};

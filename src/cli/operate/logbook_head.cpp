@@ -46,7 +46,7 @@ std::string running_notes(const NodeTarget& node, Document& head) {
 }
 
 // The node saves an event at once, and its note some seconds later.
-void note_last_events(const Records& records, const Directory& units, Notebook& notebook) {
+void note_last_events(const Records& records, const RosterLog& roster, Notebook& notebook) {
     WriteQueue never_saved;
     const SavedEvents heard{heard_events_prefix, records, never_saved, Instant{}};
     const auto items = heard.items() | std::views::values;
@@ -54,7 +54,8 @@ void note_last_events(const Records& records, const Directory& units, Notebook& 
     const NoteTime end = notebook.latest_running();
     for (auto item = std::ranges::find_if(items | std::views::reverse, is_noted).base(); item != items.end();
          ++item) {
-        notebook.note_event(end, {(*item).at({}), (*item).cursor}, units.name_of((*item).event.unit));
+        const HeardEvent event{(*item).at({}), (*item).cursor};
+        notebook.note_event(end, event, roster.name_at(event.unit, event.heard_before.value_or(end_of_log)));
     }
 }
 
@@ -78,7 +79,7 @@ std::string saved_notes(const NodeTarget& node, Document& head) {
             notebook.note_command(notebook.last_running(), command_document(config, report, log.roster()));
         }
     }
-    note_last_events(recovered.records, log.roster().directory(), notebook);
+    note_last_events(recovered.records, log.roster(), notebook);
     notebook.note_any_kill();
     std::string notes;
     for (std::uint64_t number = 1; number <= notebook.size(); ++number) {

@@ -82,7 +82,8 @@ void LogbookKeeper::take_notes(const Node& node, Instant now) {
     for (const HeardEvent& event : node.events(now, notebook_.last_event())) {
         NoteTime raised = present();
         raised.time -= std::chrono::floor<DayTime::duration>(Pace{host_.config().radio}.real(event.age));
-        notebook_.note_event(raised, event, node.roster().directory().name_of(event.unit));
+        notebook_.note_event(raised, event,
+                             node.roster().name_at(event.unit, event.heard_before.value_or(end_of_log)));
     }
     notebook_.note_running(present());
 }

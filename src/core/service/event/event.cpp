@@ -1,7 +1,10 @@
 #include "core/service/event/event.h"
 
+#include <utility>
+
 #include "core/base/require.h"
 #include "core/base/short_text.h"
+#include "core/replica/log/stored_entry.h"
 #include "core/service/proof/crypto.h"
 #include "core/service/receipt/receipt_mac.h"
 
@@ -37,6 +40,15 @@ void write_event(BitWriter& out, const UnitEvent& event) {
     out.bits(static_cast<std::uint64_t>(event.id), event_id_bits);
     out.number(steps_of(event.age), age_order);
     write_short_text(out, event.text);
+}
+
+void write_listed_event(BitWriter& out, const UnitEvent& event, const UnitEvent* previous) {
+    write_event(out, event);
+    const bool differs = previous == nullptr || previous->heard_before != event.heard_before;
+    out.flag(differs);
+    if (differs) {
+        out.number(event.heard_before.value_or(0));
+    }
 }
 
 UnitEvent read_event(BitReader& in) {
@@ -91,9 +103,11 @@ std::vector<TargetReceipt> read_appeal(ByteView appeal) {
 
 Bytes sign_bulletin(const SigningKey& key, std::span<const UnitEvent> events) {
     BitWriter out;
+    out.number(0);
     out.number(events.size());
+    const UnitEvent* previous = nullptr;
     for (const UnitEvent& event : events) {
-        write_event(out, event);
+        write_listed_event(out, event, std::exchange(previous, &event));
     }
     out.raw(sign(key, signed_text(out.bytes())));
     return std::move(out).take();
@@ -101,8 +115,15 @@ Bytes sign_bulletin(const SigningKey& key, std::span<const UnitEvent> events) {
 
 std::vector<UnitEvent> events_in(ByteView bulletin) {
     BitReader in{bulletin};
-    std::vector<UnitEvent> events(in.number_up_to(bulletin.size()));
-    std::ranges::generate(events, [&] { return read_event(in); });
+    // One that release 3.0.0 saved unread begins with its count, and has no indexes.
+    const std::size_t former_count = in.number_up_to(bulletin.size());
+    std::vector<UnitEvent> events(former_count > 0 ? former_count : in.number_up_to(bulletin.size()));
+    LogIndex index = 0;
+    for (UnitEvent& event : events) {
+        event = read_event(in);
+        index = former_count == 0 && in.flag() ? in.number_up_to(log_index_max) : index;
+        event.heard_before = index > 0 ? std::optional{index} : std::nullopt;
+    }
     return in.rest().size() == signature_bytes && in.ok() ? events : std::vector<UnitEvent>{};
 }
 

@@ -12,6 +12,8 @@ struct UnitEvent {
     EventId id{};
     std::string text;  // a short text, not empty
     Duration age{};    // at least so long has passed since it was raised, on the node's clock
+    // The log's next index at its first console, which tells the unit's name then. Release 3.0.0 gave none.
+    std::optional<LogIndex> heard_before;
 
     [[nodiscard]] bool is(const UnitEvent& other) const { return unit == other.unit && id == other.id; }
 };
@@ -21,8 +23,7 @@ struct UnitEvent {
 enum class EventCursor : std::uint64_t {};
 struct HeardEvent : UnitEvent {
     EventCursor cursor{};
-    std::optional<LogIndex> heard_before;  // the log's next index then; release 3.0.0 did not save it
-    bool is_saved = false;                 // at this console
+    bool is_saved = false;  // at this console
 };
 
 // An event at one node, which goes on counting its age.
@@ -31,7 +32,7 @@ struct HeldEvent {
     Instant since;
 
     [[nodiscard]] UnitEvent at(Instant now) const {
-        return {event.unit, event.id, event.text, event.age + (now - since)};
+        return {event.unit, event.id, event.text, event.age + (now - since), event.heard_before};
     }
 };
 
@@ -47,6 +48,8 @@ struct RaisedEvent {
 void require_event_text(std::string_view text);
 
 void write_event(BitWriter& out, const UnitEvent& event);
+// As in a bulletin, with its `heard_before`.
+void write_listed_event(BitWriter& out, const UnitEvent& event, const UnitEvent* previous);
 [[nodiscard]] UnitEvent read_event(BitReader& in);
 
 // An event goes to its first console as a receipt does. `tip` only keeps it short on air.

@@ -210,7 +210,9 @@ SavedEvents::Item& Events::keep(Instant now, const UnitEvent& event) {
     if (heard_.items().size() >= kept_events_max) {
         heard_.erase(heard_.items().begin());
     }
-    return heard_.add(now, event, EventCursor{random_.next()}, host_.tip() + 1);
+    UnitEvent placed = event;
+    placed.heard_before = event.heard_before.value_or(host_.tip() + 1);
+    return heard_.add(now, placed, EventCursor{random_.next()});
 }
 
 void Events::hear(Instant now, const Notice& notice) {
@@ -335,7 +337,7 @@ void Events::post_bulletin(Instant now) {
     }
     std::ranges::stable_partition(due, &SavedEvents::Item::is_awaited);
     for (const SavedEvents::Item* item : due) {
-        write_event(list, item->at(now));
+        write_listed_event(list, item->at(now), events.empty() ? nullptr : &events.back());
         if (list.bytes().size() + rest_bytes_max > bulletin_bytes_max) {
             break;
         }
@@ -428,8 +430,8 @@ std::vector<HeardEvent> Events::heard(Instant now, std::optional<EventCursor> af
     std::vector<HeardEvent> events;
     for (auto item = heard_.items().rbegin(); item != heard_.items().rend() && item->second.cursor != after;
          ++item) {
-        events.push_back({item->second.at(now), item->second.cursor, item->second.heard_before,
-                          host_.writes.is_durable(item->second.write)});
+        events.push_back(
+            {item->second.at(now), item->second.cursor, host_.writes.is_durable(item->second.write)});
     }
     std::ranges::reverse(events);
     return events;

@@ -15,17 +15,16 @@ SavedEvents::SavedEvents(std::string prefix, const Records& records, WriteQueue&
         const std::uint64_t number = in.number_up_to(number_max);
         if (Item item{{read_event(in), now}, EventCursor{in.bits(cursor_bits)}, in.flag()}; in.ok()) {
             if (const ByteView rest = in.rest(); !rest.empty()) {
-                item.heard_before = BitReader{rest}.number();
+                item.event.heard_before = BitReader{rest}.number();
             }
             items_[number] = std::move(item);
         }
     }
 }
 
-SavedEvents::Item& SavedEvents::add(Instant now, const UnitEvent& event, EventCursor cursor,
-                                    std::optional<LogIndex> heard_before) {
+SavedEvents::Item& SavedEvents::add(Instant now, const UnitEvent& event, EventCursor cursor) {
     const std::uint64_t number = items_.empty() ? 0 : items_.rbegin()->first + 1;
-    Item& item = items_[number] = {{event, now}, cursor, false, heard_before};
+    Item& item = items_[number] = {{event, now}, cursor};
     item.write = save(number, item);
     return item;
 }
@@ -36,9 +35,9 @@ WriteId SavedEvents::save(std::uint64_t number, const Item& item) {
     write_event(out, item.event);
     out.bits(static_cast<std::uint64_t>(item.cursor), cursor_bits);
     out.flag(item.is_spread);
-    if (item.heard_before) {
+    if (item.event.heard_before) {
         BitWriter rest;
-        rest.number(*item.heard_before);
+        rest.number(*item.event.heard_before);
         out.raw(rest.bytes());
     }
     return writes_.put(prefix_ + std::to_string(number), std::move(out).take());

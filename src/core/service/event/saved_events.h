@@ -14,7 +14,6 @@ public:
     struct Item : HeldEvent {
         EventCursor cursor{};
         bool is_spread = false;  // a bulletin has named it for long enough
-        std::optional<LogIndex> heard_before;
         // The rest is not saved.
         WriteId write = 0;
         std::optional<Instant> due;  // to be sent
@@ -28,8 +27,7 @@ public:
 
     SavedEvents(std::string prefix, const Records& records, WriteQueue& writes, Instant now);
 
-    Item& add(Instant now, const UnitEvent& event, EventCursor cursor = {},
-              std::optional<LogIndex> heard_before = {});
+    Item& add(Instant now, const UnitEvent& event, EventCursor cursor = {});
     WriteId save(std::uint64_t number, const Item& item);
     void erase(Items::iterator item);
     [[nodiscard]] Items::iterator find(const UnitEvent& event);

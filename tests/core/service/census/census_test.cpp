@@ -3,8 +3,6 @@
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>
 
-#include "support/open_bug.h"
-
 namespace emberline {
 namespace {
 
@@ -562,7 +560,7 @@ TEST(Census, AWatcherIsNotToldThatALiveUnitIsSilent) {
     caller.config.roster = {console, gate};
     caller.census.want(caller.now, caller.time(), false);
     caller.run_for(30s);  // the gate's one answer is lost
-    expect_open_bug([&] { EXPECT_NE(caller.census.status_of(gate, caller.time()).heard, false); });
+    EXPECT_NE(caller.census.status_of(gate, caller.time()).heard, false);
 }
 
 }  // namespace

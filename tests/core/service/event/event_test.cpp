@@ -43,5 +43,15 @@ TEST(Event, ABulletinIsItsConsolesToTheLastBit) {
     }
 }
 
+TEST(Event, ABulletinThatAnEarlierReleaseSavedIsStillRead) {
+    BitWriter out;
+    out.number(1);
+    write_event(out, fire());
+    out.raw(Bytes(signature_bytes));
+    const UnitEvent read = events_in(out.bytes()).at(0);
+    EXPECT_EQ(read.text, fire().text);
+    EXPECT_FALSE(read.heard_before);
+}
+
 }  // namespace
 }  // namespace emberline
