@@ -9,3 +9,5 @@
 **Cost.** A sync for each refusal.
 
 **Test.** `test_a_refusal_outlasts_the_connection_that_was_to_carry_it`.
+
+**What the tester of the fix found.** One that was too long for the broker ended every session. Those over 1 KiB are not kept.

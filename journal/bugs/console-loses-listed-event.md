@@ -11,3 +11,5 @@
 **What is left.** The telling ends three to four minutes after that console stops. With no other console on, nothing has the event but their disks.
 
 **Test.** `EventStory.AConsoleIsToldAgainWhatItsCardDidNotTake`.
+
+**What the tester of the fix found.** A console that stopped within 20 s had made no plea. The first now comes after 5 s.

@@ -7,3 +7,5 @@
 **Fix.** The table gives each unit's [wanted command](../wanted-command.md), and the page, TAK and `emberline nodes` go by that.
 
 **Test.** `test_no_later_command_but_a_position_hides_a_gates_failed_close`.
+
+**What the tester of the fix found.** "boom close" passed for another topic's, and "siren sound" for the gate's own. The unit's state now tells the first. A single word of another topic, such as "on", still hides a failure.

@@ -11,3 +11,5 @@
 | A refused text was erased. | The form was reset before the answer. | It is put back. |
 | A double tap on Send complained of an empty field. | The browser checked it. | An empty text is ignored. |
 | "Will not send it" had no reason. | None was written. | It has one, which no test checks. |
+
+**What the tester of the fix found.** A zone's "stop" was done without a gate that has a horn. A gate that has sounded, or has given no word, counts.

@@ -11,3 +11,5 @@
 **What is left.** Other clients make one request, so they have no reading. Their commands count from their arrival.
 
 **Test.** `test_a_stall_on_the_way_to_the_console_counts_as_a_wait`.
+
+**What the tester of the fix found.** The bridge gave the earliest date, so slow answers made an urgent "stop" older than a "sound". It gives the latest.

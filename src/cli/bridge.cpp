@@ -157,7 +157,7 @@ bool attempt(const std::function<void()>& work, std::string& trouble) {
     BridgeDisk disk{absolute(options.cursor).parent_path(),
                     [&](std::string_view words) { output.note(printable(words)); }};
     CursorFile file{options.cursor, disk};
-    if (!file.cursor() && exists(options.cursor)) {
+    if (file.is_damaged()) {
         output.note(printable(options.cursor.string()) + " is damaged, so the log is published again");
     }
     ToldAnswers answers{.open = {open_commands_path(options.cursor), disk}};

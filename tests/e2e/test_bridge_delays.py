@@ -137,3 +137,21 @@ def test_an_undated_open_from_the_brokers_queue_follows_no_urgent_close(make_mes
     start_bridge(lone_console, broker, "--commands")
     await_answer(client, "open")
     assert lone_console.texts(lone_console.send("end", wait="delivered")["index"]).count("open") == 0
+
+
+def test_after_a_damaged_cursor_nothing_vouches_for_the_brokers_queue(lone_console, broker, tmp_path):  # noqa: F811
+    client = broker.client()
+    end(start_bridge(lone_console, broker, "--commands"))
+    client.publish(COMMANDS, order("open", targets=[1]))
+    (tmp_path / "cursor.json").write_bytes(b"")
+    start_bridge(lone_console, broker, "--commands")
+    assert await_answer(client, "open")["state"] in ("unsent", "in_doubt")
+
+
+def test_a_refusal_that_the_broker_will_not_take_is_given_up(lone_console, broker):  # noqa: F811
+    broker.end()
+    broker.start("allow_anonymous true\nmessage_size_limit 8192")
+    client, bridge = broker.client(), start_bridge(lone_console, broker, "--commands")
+    client.publish(COMMANDS, {"retry_key": "k" * 8130, "text": "x"})
+    eventually(lambda: client.texts("emberline/1/status")[1:][-1:] == ["online"])
+    assert bridge.poll() is None

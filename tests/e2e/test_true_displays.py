@@ -61,7 +61,7 @@ def test_no_later_command_but_a_position_hides_a_gates_failed_close(site, browse
     console, gate, label = site[1], site[2], labels_in_tak(site[1], "gate-2")
     report(gate, console.send("close", targets=2, wait="accepted")["index"], "failed", state="open")
     for text, targets in [("sound", "zone:west"), ("stop", "zone:west"), ("light on", 2), ("sound", "zone:west,7"),
-                          ('{"topic": "valve", "action": "close"}', 2)]:
+                          ('{"topic": "valve", "action": "close"}', 2), ("siren sound", 2)]:
         index = console.send(text, targets=targets, wait="delivered")["index"]
         if targets == 2:
             report(gate, index, "done")
@@ -117,3 +117,20 @@ def test_a_refused_report_leaves_the_units_state(mesh):
     gate.call("POST", "/v1/state", battery=42)
     row = eventually(lambda: (row := console.call("GET", "/v1/nodes", target=gate.id).json)["battery"] == 42 and row)
     assert row["state"] == "jammed"
+
+
+def test_a_gate_whose_topic_has_another_name_is_wanted_as_it_was_last_told(site):  # noqa: F811
+    for text in "open", "boom close":
+        report(site[2], site[1].send(text, targets=2, wait="accepted")["index"], "done", state=text.split()[-1])
+    row = eventually(lambda: (row := site[1].call("GET", "/v1/nodes", target=2).json)["state"] == "close"
+                     and row["last_command"]["receipt"] == "done" and row)
+    assert row["wanted"]["text"] == "boom close"
+
+
+def test_a_zones_stop_awaits_a_gate_that_has_sounded(site, browser):  # noqa: F811
+    report(site[2], site[1].send("sound", targets="zone:west", wait="accepted")["index"], "done")
+    open_board(browser, site[1])
+    press(browser, ".zone[value=west]")
+    press(browser, "#actions [value=stop]")
+    report(site[4], 2, "done")
+    await_outcome(browser, "sent", "1 of 2 units done. No report yet from gate-2")

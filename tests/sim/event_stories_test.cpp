@@ -230,10 +230,13 @@ TEST(EventStory, AnOnlyConsoleWhoseCardIsFullStillShowsEveryEvent) {
         raise_at(mesh, node(3), "FIRE");
     }
     EXPECT_TRUE(hears_within(mesh, node(1), 14, 60s));
+    mesh.run_for(5min);  // so the order drops it
+    raise_at(mesh, node(3), "FIRE");
+    EXPECT_TRUE(hears_within(mesh, node(1), 15, 60s));
 }
 
 TEST(EventStory, AConsoleIsToldAgainWhatItsCardDidNotTake) {
-    for (const Duration full_for : {100s, 200s, 1000s}) {
+    for (const Duration full_for : {17s, 100s, 200s, 1000s}) {
         Mesh mesh{field(yard_of(7), 2)};
         warm_up(mesh);
         mesh.act(ActionKind::fill_disk, node(2));

@@ -14,6 +14,8 @@ using nlohmann::json;
 
 constexpr std::size_t unanswered_max = 16384;  // MQTT numbers them in 16 bits
 constexpr std::size_t told_again_min = 100;    // also covers those that are submitted during start()
+// A broker may never take a longer one, and it would end every session. No valid key makes one so long.
+constexpr std::size_t kept_refusal_bytes_max = 1024;
 
 bool has_fate(const json& command) {
     const json& state = command.at("state");
@@ -184,6 +186,8 @@ void AnswerFeed::publish(std::string_view line, MqttClient::Done done) {
             };
         }
         mqtt_.publish(plan_.topics["answers"], text, MqttClient::Retain::no, std::move(done));
+    } else if (text.size() > kept_refusal_bytes_max) {
+        mqtt_.publish(plan_.topics["answers"], text, MqttClient::Retain::no);
     } else {
         told_.open.note_refusal(text);
         publish_refusal(text);

@@ -86,7 +86,8 @@ void BridgeSession::run() {
     if (!retained_) {
         ++cursor.refusals;  // nothing vouches for the commands that the broker holds
     } else if (!file_.cursor() && retained_->mark) {
-        cursor.refusals = retained_->mark->refusals;
+        // Whatever damaged the file may have crashed the broker too.
+        cursor.refusals = retained_->mark->refusals + (file_.is_damaged() ? 1 : 0);
     }
     file_.save(cursor);
     events_.resume_after(retained_ ? retained_->event : "");

@@ -37,12 +37,16 @@ const json& wanted_of(const json& unit) {
 bool may_be_outdated(const json& unit) {
     constexpr double move_s_max = 15;
     const json& wanted = wanted_of(unit);
-    if (wanted.is_null() || wanted.at("receipt") == "done" || wanted.at("text") == unit.at("state")) {
-        return false;
+    if (wanted.is_null() || wanted.at("receipt") == "done") {
+        return !unit.value("wanted_known", true);
     }
     const json& age = wanted.at("age_max_s");
-    return wanted.at("receipt") != "unknown" || wanted == unit.at("last_command") ||
-           (!age.is_null() && unit.at("state_age_s") > age.get<double>() - move_s_max);
+    if (!age.is_null() && unit.at("state_age_s") > age.get<double>() - move_s_max) {
+        return true;
+    }
+    return wanted.at("text") != unit.at("state") &&
+           (wanted.at("receipt") != "unknown" || wanted == unit.at("last_command") ||
+            wanted.at("text") == "open" || wanted.at("text") == "close");
 }
 
 // A map shows only this until the unit is tapped, so it never has a state that cannot be relied on.

@@ -23,6 +23,7 @@ public:
     CursorFile(std::filesystem::path path, BridgeDisk& disk);
 
     [[nodiscard]] const std::optional<OwnCursor>& cursor() const { return cursor_; }
+    [[nodiscard]] bool is_damaged() const { return !cursor_ && exists(path_); }
     void save(const OwnCursor& cursor);  // an unchanged one costs no sync
 
 private:

@@ -54,10 +54,7 @@ void EventRoutes::raise(const HttpRequest& request, const ExchangePointer& excha
 
 // A refused event cannot be called back, so it stands for the post that repeats it.
 std::optional<RaisedEvent> EventRoutes::take_refused(const std::string& text) {
-    std::erase_if(refused_, [this](const auto& each) {
-        return WallClock::now() > each.second.at + retry_time &&
-               !host_.node().is_event_waiting(each.second.event.id);
-    });
+    std::erase_if(refused_, [](const auto& each) { return WallClock::now() > each.second.at + retry_time; });
     const auto refused = refused_.extract(text);
     return refused ? std::optional{refused.mapped().event} : std::nullopt;
 }

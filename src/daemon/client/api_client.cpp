@@ -185,7 +185,7 @@ private:
                 return disown();
             }
             if (const auto reading = clock_ ? parse_reading(parser_.get()[clock_header]) : std::nullopt) {
-                clock_->hear(*reading, WallClock::now());
+                clock_->hear(*reading, began_);
             }
         }
         reply_.body.append(piece_.data(), piece_.size() - parser_.get().body().size);
@@ -248,6 +248,7 @@ private:
     http::request<http::string_body> request_;
     std::optional<http::request_serializer<http::string_body>> serializer_;
     std::function<std::string()> dated_query_;
+    WallTime began_ = WallClock::now();
     WallTime dated_;
     std::shared_ptr<FarClock> clock_;
     boost::beast::flat_buffer input_;

@@ -24,6 +24,22 @@ bool names_position(const LastCommand& command) {
     return action == "open" || action == "close";
 }
 
+// A gate's own topic may have any name, as in "boom close". Then only its state tells.
+bool is_for_other_topic(const Bytes& payload, bool is_gate, const std::string& state) {
+    constexpr const char* separators = " \t\r\n:.,;!{}\"";
+    const std::vector<std::string> words = words_in(payload, separators);
+    if (!names_other_topic(payload)) {
+        const std::string action = action_in(payload);
+        return is_gate && (action == "sound" || (action == "stop" && std::ranges::count(words, Family::alarm,
+                                                                                        family_of_kind) > 0));
+    }
+    const std::vector<std::string> told = words_in({state.begin(), state.end()}, separators);
+    return std::ranges::count(told, Family::barrier, family_of_kind) > 0 ||
+           std::ranges::none_of(words, [&](const std::string& word) {
+               return family_of_action(word) == Family::barrier && std::ranges::count(told, word) > 0;
+           });
+}
+
 }  // namespace
 
 const std::set<NodeId>& WantedCommands::bystanders_of(const RosterLog& roster, const Entry& entry) {
@@ -85,7 +101,7 @@ std::optional<LastCommand> WantedCommands::read(Node& node, Instant now, NodeId 
 }
 
 WantedCommands::Choice WantedCommands::look_back(Node& node, Instant now, NodeId unit, bool is_gate,
-                                                 LogIndex through) {
+                                                 const std::string& state, LogIndex through) {
     Memory& memory = memories_[unit];
     if (memory.through.index == 0 || memory.through.index > through ||
         node.hash_at(memory.through.index) != memory.through.hash) {
@@ -113,7 +129,7 @@ WantedCommands::Choice WantedCommands::look_back(Node& node, Instant now, NodeId
         }
         if (is_for(node.roster(), unit, is_gate, *command)) {
             choice.newest = std::max(choice.newest, index);
-            if (!names_other_topic(command->entry.payload)) {
+            if (!is_for_other_topic(command->entry.payload, is_gate, state)) {
                 choice.usual = index;
                 break;
             }
@@ -137,8 +153,9 @@ WantedCommands::Wanted WantedCommands::find(Node& node, Instant now, NodeId unit
     const bool is_gate = family_of_kind(node.roster().label_at(unit, end_of_log).kind) == Family::barrier ||
                          state == "open" || state.starts_with("close");
     const bool takes_last = is_for(node.roster(), unit, is_gate, last);
-    const bool is_plain = takes_last && !names_other_topic(last.entry.payload);
-    const Choice earlier = is_plain ? Choice{} : look_back(node, now, unit, is_gate, last.entry.index - 1);
+    const bool is_plain = takes_last && !is_for_other_topic(last.entry.payload, is_gate, state);
+    const Choice earlier =
+        is_plain ? Choice{} : look_back(node, now, unit, is_gate, state, last.entry.index - 1);
 
     auto& outcomes = memories_[unit].outcomes;
     std::erase_if(outcomes, [&](const auto& each) {

@@ -40,7 +40,8 @@ private:
 
     [[nodiscard]] bool is_for(const RosterLog& roster, NodeId unit, bool is_gate, const LastCommand& command);
     [[nodiscard]] const std::set<NodeId>& bystanders_of(const RosterLog& roster, const Entry& entry);
-    [[nodiscard]] Choice look_back(Node& node, Instant now, NodeId unit, bool is_gate, LogIndex through);
+    [[nodiscard]] Choice look_back(Node& node, Instant now, NodeId unit, bool is_gate,
+                                   const std::string& state, LogIndex through);
     [[nodiscard]] std::optional<LastCommand> read(Node& node, Instant now, NodeId unit, LogIndex index);
 
     std::map<NodeId, Memory> memories_;

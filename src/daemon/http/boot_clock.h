@@ -11,7 +11,7 @@
 
 namespace emberline {
 
-// In an answer, the node's reading. In a request, the least that it read as the request was sent.
+// In an answer, the node's reading. In a request, the most that it read as the request was sent.
 inline constexpr const char* clock_header = "Emberline-Clock";
 
 // Since the machine's boot, so a reading outlasts a restart of the bridge, and no time of day is trusted.

@@ -5,7 +5,7 @@ import { element, factsOf } from "./page.js";
 import { addressOf, nameOf } from "./roster.js";
 import { allRows, isInFlight, keepRows } from "./rows.js";
 import { UNDER_WAY, isForTheMesh, retryButton, timeOf } from "./sent.js";
-import { unitWith } from "./units.js";
+import { unitWith, wantedOf } from "./units.js";
 
 const NAMES_SHOWN = 3;
 const TONES = { sending: "wait", sent: "wait", done: "good", failed: "bad", "not sent": "bad", unknown: "bad" };
@@ -20,12 +20,15 @@ function namesOf(receipts) {
   return names.join(", ") + (receipts.length > NAMES_SHOWN ? ` and ${receipts.length - NAMES_SHOWN} more` : "");
 }
 
+const mayHaveHorn = (unit) => actionIn(wantedOf(unit)?.text || "") === "sound" || allRows().some(({ command }) => command
+  && actionIn(command.text) === "sound" && command.receipts.some(({ target, state }) => target === unit.node && state === "done"));
+
 function outcomeOfAccepted({ command, isLost }) {
   const unitOf = ({ target }) => unitWith(target) || { kind: "?" };
   const awaited = command.receipts.filter((each) => !each.stands_by);
-  // A zone's "stop" is for its sirens, and for those gates that report on it.
+  // A zone's "stop" is for its sirens, and for any gate that reports on it, has sounded, or may not have it.
   const takers = awaited.filter((each) => !command.zone || actionIn(command.text) !== "stop"
-    || !hasPosition(unitOf(each)) || !["unknown", "delivered"].includes(each.state));
+    || !hasPosition(unitOf(each)) || each.state !== "delivered" || mayHaveHorn(unitOf(each)));
   const acting = takers.some((each) => !hasPosition(unitOf(each))) ? takers : awaited;
   const having = (state) => acting.filter((receipt) => receipt.state === state);
   const words = [

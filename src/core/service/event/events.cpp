@@ -36,7 +36,7 @@ constexpr Stamp bulletin_life = 2min / stamp_tick;
 constexpr Duration retiring_gap = 5s;
 constexpr Duration spreading_time = 110s;  // of this node's running, since mesh time can step
 constexpr Duration retelling_wait = 10s;   // in which a bulletin that still stands comes
-constexpr Duration saving_patience = 20s;
+constexpr Duration saving_patience = 5s;
 constexpr Duration plea_gap = 60s;
 // The pace allows about 160 in a bulletin's life.
 constexpr std::size_t bulletins_max = 512;
@@ -158,12 +158,21 @@ void Events::appeal(Instant now, NodeId console, bool is_hurried) {
         rival != host_.gossip.notices().end() && rival->second.version >= version) {
         return;
     }
-    appealed_[console] = now;
+    const bool is_first = appealed_.insert_or_assign(console, now).second;
     if (const auto key = host_.trust.key_with(console, end_of_log)) {
+        std::vector<SavedEvents::Item*> items;
+        for (SavedEvents::Item& item : own_.items() | std::views::values) {
+            items.push_back(&item);
+        }
+        // As in send_due(), the later ones get their turns.
+        const bool takes_turns = !is_first && items.size() > events_under_way_max;
+        if (takes_turns) {
+            std::ranges::stable_sort(items | std::views::drop(1), {}, &SavedEvents::Item::tries);
+        }
         std::vector<TargetReceipt> sealed;
-        for (const SavedEvents::Item& item :
-             own_.items() | std::views::values | std::views::take(events_under_way_max)) {
-            sealed.push_back(seal_event(*key, item.at(now), 0));
+        for (SavedEvents::Item* item : items | std::views::take(events_under_way_max)) {
+            item->tries += takes_turns ? 1 : 0;
+            sealed.push_back(seal_event(*key, item->at(now), 0));
         }
         hear_appeal(now, {name, version, write_appeal(sealed)});
     }
