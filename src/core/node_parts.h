@@ -9,7 +9,7 @@
 #include "core/service/census/unit_watch.h"
 #include "core/service/console/console.h"
 #include "core/service/console/open_at_sign_off.h"
-#include "core/service/event/events.h"
+#include "core/service/event/event_trial.h"
 #include "core/service/proof/late_signer.h"
 #include "core/service/read/judge.h"
 #include "core/service/read/shared_past.h"
@@ -92,6 +92,7 @@ private:
     Receipts receipts_;
     UnitWatch unit_watch_;
     Events events_;
+    EventTrial event_trial_;
     // Every event touches these, so they lie together: a simulator meets each node with a cold cache.
     std::unique_ptr<Console> console_;         // null at a relay
     std::unique_ptr<LateSigner> late_signer_;  // likewise

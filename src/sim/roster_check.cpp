@@ -136,7 +136,9 @@ void RosterCheck::apply(const UnitRecord& record, Roster& roster) {
         }
     }
     std::ranges::copy(record.amended, std::back_inserter(roster.unfinished));
-    if (!record.continues) {
+    if (record.continues && (record.amended.empty() || !record.retired.empty())) {
+        roster.unfinished.clear();
+    } else if (!record.continues) {
         for (const Amendment& amendment : std::exchange(roster.unfinished, {})) {
             roster.units[amendment.label.id].label = amendment.label;
             roster.units[amendment.label.id].is_relabelled = true;

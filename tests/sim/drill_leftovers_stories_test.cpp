@@ -15,6 +15,14 @@ protected:
     static constexpr NodeId gateway = node(12);
     static constexpr NodeId stray = node(13);
 
+    explicit AfterADrill(Role of_stray = Role::relay) : scenario(field_with(of_stray)) {}
+
+    static Scenario field_with(Role of_stray) {
+        Scenario made = base_and_valley(GetParam(), 12, 1, 1h, 2h);
+        made.nodes.back().role = of_stray;
+        return made;
+    }
+
     void SetUp() override {
         warm_up(mesh);
         ASSERT_TRUE(makes_progress(mesh));
@@ -71,10 +79,23 @@ protected:
         EXPECT_EQ(demand_progress(mesh, base, 90s, {}), std::nullopt);
     }
 
+    void raise(NodeId unit, const std::string& text) {
+        mesh.call(unit, [&](Node& at, Instant now) { ASSERT_TRUE(at.raise_event(now, text)); });
+        mesh.run_for(25s);
+    }
+
+    std::vector<std::string> events_at(NodeId unit) {
+        std::vector<std::string> texts;
+        mesh.call(unit, [&](Node& at, Instant now) {
+            std::ranges::transform(at.events(now), std::back_inserter(texts), &HeardEvent::text);
+        });
+        return texts;
+    }
+
     KeyName key_of(NodeId unit) { return mesh.status(unit).revocation.key_name; }
 
     Agreement real;
-    const Scenario scenario = base_and_valley(GetParam(), 12, 1, 1h, 2h);
+    const Scenario scenario;
     Mesh mesh{scenario};
     SimulatedRegister of_drill{scenario, mesh};
     SimulatedRegister restored{scenario, mesh};
@@ -144,6 +165,24 @@ TEST_P(AfterADrill, ItDoesSoThoughBothKeysHaveOneNumber) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Either, AfterADrill, testing::Values(Carrier::radio, Carrier::link));
+
+class BesideAStrayConsole : public AfterADrill {
+protected:
+    BesideAStrayConsole() : AfterADrill(Role::console) {}
+};
+
+TEST_P(BesideAStrayConsole, AnEmptiedUnitBringsTheMeshItsOwnEventAndNotTheDrills) {
+    hold_drill([&] { ASSERT_TRUE(makes_progress(mesh)); });
+    empty_the_gateway_beside_the_stray();
+    raise(gateway, "real");
+    raise(stray, "drill");
+    ASSERT_THAT(events_at(stray), Contains("real"));
+    switch_on(nodes(1, 11));
+    mesh.run_for(4min);
+    EXPECT_THAT(events_at(console), testing::ElementsAre("real"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Either, BesideAStrayConsole, testing::Values(Carrier::radio, Carrier::link));
 
 }  // namespace
 }  // namespace emberline

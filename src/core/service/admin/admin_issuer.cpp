@@ -5,6 +5,7 @@
 
 #include "core/base/require.h"
 #include "core/service/admin/key_wrap.h"
+#include "core/service/admin/open_change.h"
 #include "core/service/proof/crypto.h"
 
 namespace emberline {
@@ -42,10 +43,13 @@ void draw_next_keys(Authority& authority, NodeId node, std::optional<AdminSalt> 
     set_salt(authority.node_salts, node, salt);
 }
 
+// It drops half a change, which it would otherwise put in force.
 UnitRecord next_record(const AdminHistory& history, AdminSalt salt) {
     return {.number = static_cast<AdminNumber>(history.orders.size() + 1),
             .previous = history.orders.empty() ? AdminName{} : name_of_admin_record(history.orders.back()),
-            .salt = salt};
+            .salt = salt,
+            .continues = !history.orders.empty() &&
+                         leaves_change_open(read_order_as<UnitRecord>(history.orders.back()).value())};
 }
 
 AdminNumber last_voiding(const AdminHistory& history, NodeId id) {

@@ -39,6 +39,9 @@ public:
     void on_timer(Instant now);
     [[nodiscard]] std::optional<Instant> next_deadline() const { return deadline_; }
 
+    // It tells no more of what it has heard, and sends those of its own again. See event_trial.h.
+    void start_over(Instant now, const SavedEvents& raised);
+    [[nodiscard]] const SavedEvents& waiting() const { return own_; }
     [[nodiscard]] bool is_waiting(EventId id) const;
     // At a console, in the order in which they came. If `after` is among them, only the later ones.
     [[nodiscard]] std::vector<HeardEvent> heard(Instant now, std::optional<EventCursor> after) const;

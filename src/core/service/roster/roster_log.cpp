@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "core/base/short_text.h"
+#include "core/service/admin/open_change.h"
 #include "core/service/command/address.h"
 
 namespace emberline {
@@ -89,7 +90,10 @@ bool RosterLog::apply(LogIndex index, const UnitRecord& record) {
             unfinished_.push_back(amendment);
         }
     }
-    if (!record.continues) {
+    if (!leaves_change_open(record)) {
+        if (record.continues) {
+            unfinished_.clear();
+        }
         end_change(index, record);
     }
     return true;
