@@ -63,8 +63,8 @@ TEST_P(SeatHandover, TheNewUnitsGetTheSeatsAndKeepThem) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Yards, SeatHandover,
-                         testing::Combine(testing::Values(std::pair{3UL, 2UL},
-                                                          std::pair{4UL, 2UL}, std::pair{5UL, 3UL}),
+                         testing::Combine(testing::Values(std::pair{3UL, 2UL}, std::pair{4UL, 2UL},
+                                                          std::pair{5UL, 3UL}),
                                           testing::Range<std::uint64_t>(1, 5)));
 
 using SeatAfterHandover = SeatHandover;
