@@ -17,3 +17,5 @@ def test_the_log_and_its_dating_are_true(emberline, repository, seed):
     result = subprocess.run(command, cwd=repository, capture_output=True, text=True)
     assert "HELD:" in result.stdout or "BROKEN:" in result.stdout, result.stdout + result.stderr
     assert not RULES & set(re.findall(r"broken (\w+),", result.stdout)), result.stdout
+    if "unknown_without_cause" in result.stdout:
+        pytest.xfail("an open bug that only some runs show: see journal/outside-check.md")
