@@ -110,6 +110,10 @@ function drawRow(row) {
 }
 
 export function showSent() {
+  // A command may expire before the next refresh has seen it wait.
+  for (const row of allRows().filter(isInFlight)) {
+    row.obstacle = row.obstacle || presentPause;
+  }
   const drawn = allRows().map(drawRow);
   if (hasDroppedSome) {
     drawn.push(element("li", "empty", `Only the newest ${OLDER_SHOWN} open commands are shown, and as many that went wrong.`));

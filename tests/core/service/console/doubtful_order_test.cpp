@@ -157,6 +157,18 @@ TEST(KeyDate, ARetriedOpenWaitsForALongLogAndIsGivenUpForACloseBehindIt) {
     EXPECT_EQ(rig.state(ticket), in_doubt);
 }
 
+TEST(KeyDate, AtAConsoleThatIsLevelItOutwaitsOtherCommands) {
+    ConsoleRig rig;
+    Submission open = dated(10, urgent("open", {pump}));
+    open.ends_protection = true;
+    rig.submit(open);
+    rig.admit();
+    EXPECT_FALSE(rig.queue().has_next());
+    rig.submit(lasting("lamp on", {pump}));
+    rig.queue().on_timer(rig.now += 20s);
+    EXPECT_FALSE(rig.queue().has_next());
+}
+
 TEST(KeyDate, AnUrgentClosePassesItSooner) {
     ConsoleRig rig;
     Submission open = dated(10, urgent("open", {pump}));
