@@ -172,6 +172,9 @@ Older topics say *parcel* for message, *piece* for fragment, *mark* for watermar
 | [Radio profiles](radio-profiles.md) | The makers' documents showed both of the manual's set-ups to be wrong. No hardware was tried. |
 | [IP links](ip-links.md) | Bridges date the far side, and each island collects at its gateway. A linked line of 50 km misses its 5 s. |
 | [UDP on real networks](real-networks.md) | Four faults of a modelled switch are cured. Frames are copied only while multicast is held back. |
+| [A unit's own commands](own-commands.md) | What `act` needs from its node and the consoles across swaps, downtime and lost histories. |
+| [The wanted command](wanted-command.md) | Every display judges a unit by one command, which the console picks. |
+| [Smaller quorums](smaller-quorums.md) | Why some stops stay: their cures would weaken a quorum. |
 | [One set of rules for the radio and IP links](carriers.md) | Keys, checkpoints and errands follow the same rules. Each carrier still has its own table of peers. |
 
 ## Testing and measuring

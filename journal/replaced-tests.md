@@ -262,3 +262,13 @@ Each was read by someone who had not written it.
 | `RevocationStory.TheKeyWaitsUntil…` kills its node after the seat has gone | it had asserted the bug, and still catches its mutation. It no longer has a voter that missed commands |
 | an event's way to a console that cannot be admitted | **looser** on real processes, where 5 s became the usual patience. A story demands 5 s, from 10 s after the console's boot |
 | the fault search's drill always had a command, after nine seeds failed | wrong, and undone by its second reader. A stray that rejoins is now checked against the real log, and that check had no second reader |
+| a removed logbook's test lost `not time_estimated` | **weaker, and not restored** |
+| `CountermandModel` with plain keys, the pipeline's expiry, the boundary story's conditions, and an event's 5 s | restored. The model now assumes that consoles know mesh time, and the pipeline's test no longer sends a routine command that only may have expired |
+| the audit's loss of an urgent command's target, read again | **too loose, and not mended:** it asks for no retry, and any earlier change of disk serves as the restart |
+| the audit's provisional index | the excuse is gone, and so is the bug |
+| `KeyDate.AnotherConsoles…` says that its command moves gates; `begin_to_pass` says `--keep` | a little weaker. The first's other case is an expected failure |
+| the soak accepts lone countermands, more lists of keys, and an urgent command's `waited_s` | the manual allowed each, but **all three are wider than it, and not yet narrowed.** The suite judges its seeds by nine rules, and not by all |
+| a late founder does not count as running | **the excuse is not sound:** the promise allowed that loss before. Its cure is a smaller quorum |
+| the search's check of a stray that rejoins | it was weaker, and now checks the stray's past |
+| `ActModel` lets a swapped siren skip an earlier "stop" | **weaker.** That case is an expected failure |
+| `install` after a moved folder; a mended folder's export; `FormerHolderStory.NorDoTheTwo…`; four `SeatStory` tests; `Retry.AFalseFirstTry…` | they had asserted the bugs |
