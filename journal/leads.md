@@ -8,14 +8,16 @@ Three that promised a wrong answer were real, and are fixed: [a late start betwe
 
 - Seen once: a voter's disk that was 14 `go-on`s old never rejoined a mesh of three. `resumptions_max` is 8.
 - `sign-off` at a cut-off console ignores `vote_needed`.
-- `act`: going back past 64 cursors and 256 outcomes may replay an old "close". A timed "close" of unknown wait may come early after a power cut. A JSON "stop" with `start_s` waits.
 - A retry that is sent whole by a console which lacks its countermand is `overridden` at all its targets.
 - A console that started at the present can probably never take or release a subject. `urgent=` with no value is true over HTTP.
 - A unit may be named "Node 4", as nameless unit 4 is shown. A roster's `Name` wins over `Unit name`, and a column `zone 2` is ignored.
 - The story of two logs whose gaps complete each other passes by radio even without its cure, so the radio may serve doubted entries. The fault search's copied field did not fail in 16 seeds without sittings.
-- An empty unit that follows a stray and then starts over keeps the stray's notices.
 - `CountermandModel` with plain keys lets an older urgent command follow at seed 23904, which is untraced. With "open" alone it loses one to a doubt at seed 1110.
-- A shared command may be confirmed before a second topic's first start. `open gate-3=ten` may open other gates at once.
+- `swarm --first 971000246 --trait go_on` fails: a voter of a given-up founding halts after 70 s, and the simulated operator looks once, at 60 s.
+- Seen once: an "open" followed its urgent "close" after repeated freezes of 8 s, and a console that had long been frozen died.
+- A console with an empty log, beside one relay and with the order stopped, fetched nothing in 87 s.
+- At a third console, a zone's urgent "sound" may stop a retried "open" to its gate. The audit's clients make no dated keys.
+- A replaced console that stays on has commands accepted for up to 33 s. Two of four voters that restart in an idle mesh delayed a confirmation by 75 s.
 
 ## Faults that nobody has combined
 

@@ -86,6 +86,27 @@ INSTANTIATE_TEST_SUITE_P(Yards, SeatAfterHandover,
                          testing::Combine(testing::Values(std::pair{4UL, 1UL}),
                                           testing::Range<std::uint64_t>(1, 4)));
 
+using SeatDuringRefill = SeatHandover;
+
+TEST_P(SeatDuringRefill, OpenBugTheKeyWaitsForIt) {
+    warm_up(mesh);
+    for (int count = 0; count < 1500; ++count) {
+        mesh.submit(console, {.payload = Bytes(200), .expiry = std::nullopt});
+    }
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(console).delivered >= 1500; }, 600s));
+    for (std::size_t swap = 0; swap < swaps; ++swap) {
+        replace(swap);
+        office.learn_of_enrolment(node(units - swap));
+    }
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(console).delivered >= 1500 + swaps; }, 600s));
+    office.sign({.new_key = true});
+    ASSERT_TRUE(office.hand_to(console));
+    mesh.run_for(180s);
+    expect_open_bug([&] { EXPECT_FALSE(mesh.status(console).pause); });
+}
+
+INSTANTIATE_TEST_SUITE_P(Yards, SeatDuringRefill, testing::Values(Swaps{{4, 2}, 1}));
+
 using SeatOfTwo = SeatHandover;
 
 TEST_P(SeatOfTwo, OpenBugItPassesToo) {

@@ -32,5 +32,12 @@ TEST(ActOpenBug, AZonesCloseIsTakenUpInASuccessorThatWasMadeFromARelay) {
     expect_open_bug([&] { EXPECT_EQ(gate.moves, Words{"close"}); });
 }
 
+TEST(ActOpenBug, AMistypedTimeOpensNoOtherGateThoughItsNameEndsInALetter) {
+    UnitRig gate;
+    gate.add("open north-gate=ten");
+    gate.step();
+    expect_open_bug([&] { EXPECT_EQ(gate.moves, Words{}); });
+}
+
 }  // namespace
 }  // namespace emberline::act
