@@ -28,6 +28,7 @@ def test_ages_and_expiries_stay_true_across_a_suspend(make_mesh, tmp_path, monke
         sleeper.start()
     for node in set(mesh.nodes) - {sleeper}:
         node.start()
+    mesh.send_until_live_at(witness)  # it may have started last
     index = mesh.send_until_live_at(sleeper)["index"]
 
     sleeper.process.send_signal(signal.SIGSTOP)
