@@ -1,0 +1,9 @@
+# The retry of a logged urgent "open" cancelled a newer "close"
+
+**Found by** the tester of the urgent commands' second fixes, at a console that had restarted while cut off.
+
+**Cause.** A retry that the log answers had begun to claim its targets, by an age that such a console underrates.
+
+**Fix.** An "open" or "stop" claims nothing then, as before. Other words still can.
+
+**Test.** None in the repository. The finder's runs hold.
