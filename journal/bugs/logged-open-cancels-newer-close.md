@@ -6,4 +6,6 @@
 
 **Fix.** An "open" or "stop" claims nothing then, as before. Other words still can.
 
-**Test.** None in the repository. The finder's runs hold.
+**Test.** None in the repository. The finder's two runs with an "open" hold.
+
+**Open.** A retried "sound" still cancels a newer "stop" there, and a "close" a newer "open".
