@@ -1,7 +1,9 @@
-# `sign-off` hides a "close" that expired behind a queued release
+# `sign-off` hid a "close" that expired behind a queued release
 
 **Found by** the tester of the urgent commands' fixes.
 
-**Cause,** as read. An error about the subjects ends the run before it lists the commands.
+**Cause.** A hand-over that failed ended the run before it listed the commands.
 
-**Open.** No fix has been tried, and no test shows it.
+**Fix.** It ends as every other run does, with the lists.
+
+**Test.** `test_it_does_so_too_if_its_release_fails_behind_a_queued_one`.

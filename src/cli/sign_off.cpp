@@ -209,6 +209,18 @@ public:
         : options_(options), output_(output), status_(std::move(status)) {}
 
     ExitCode run() {
+        try {
+            return depart();
+        } catch (const HandOverFailure& failure) {
+            status_ = options_.node.ask("GET", "/v1/status");
+            status_["error"] = failure.what();
+            subjects_.doubt = "a hand-over has failed";
+            return finish(failure.code(), printable(failure.what()));
+        }
+    }
+
+private:
+    ExitCode depart() {
         change_.pass_commands();  // they may expire while a release waits
         settle_subjects(options_, change_, subjects_);
         if (!subjects_.held.empty() && !options_.keeps) {
@@ -236,7 +248,6 @@ public:
         }
     }
 
-private:
     std::optional<ExitCode> try_to_part() {
         const bool is_over = has_left(status_) && !change_.awaits_heir();
         if (!is_over && !(change_.is_complete() && status_.at("cut_off") == true)) {

@@ -85,3 +85,19 @@ def test_sign_off_names_a_command_that_ended_while_a_release_waited(mesh):
     for node in others:
         node.start()
     assert f"command {ticket}, accepted" in process.stdout.read()
+
+
+def test_it_does_so_too_if_its_release_fails_behind_a_queued_one(mesh):
+    console, *others = caught_up(mesh.nodes)
+    taken = console.send("take", subject="sector-3", if_quiet_since=0, wait="delivered")
+    console.send("open", targets=3, wait="delivered")
+    for node in others:
+        node.stop()
+    console.send("release", subject="sector-3", if_quiet_since=taken["cursor"], expiry_s="never", wait="queued")
+    ticket = console.send("close", targets=3, if_quiet_since=0, expiry_s="never", wait="queued")["ticket"]
+    process = mesh.spawn("sign-off", "--data", console.data, "--timeout", PATIENCE_S, "--release")
+    eventually(lambda: console.status()["signing_off"] or
+               console.call("GET", "/v1/commands").body.count(b'"release"') == 2)
+    for node in others:
+        node.start()
+    assert f"command {ticket}, " in process.stdout.read()

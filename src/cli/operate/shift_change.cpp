@@ -56,9 +56,9 @@ void ShiftChange::hand_over(const nlohmann::json& held) const {
     const auto require_success = [&](const ApiReply& reply, std::string_view standing) {
         if (!reply.ok()) {
             const bool is_open = reply.is_refusal("timed_out") || !reply.failure.empty();
-            throw CommandFailure(
+            throw HandOverFailure(
                 is_open ? ExitCode::undecided : ExitCode::negative,
-                fmt::format("not signed off: {} {}: {}", in_quotes(subject), standing, reply.problem()));
+                fmt::format("Not signed off: {} {}: {}", in_quotes(subject), standing, reply.problem()));
         }
     };
     const ApiReply release = send_hand_off(leaver_, "release", subject, held.at("cursor"));

@@ -9,6 +9,11 @@
 
 namespace emberline {
 
+class HandOverFailure : public CommandFailure {
+public:
+    using CommandFailure::CommandFailure;
+};
+
 class ShiftChange {
 public:
     using Clock = std::chrono::steady_clock;
@@ -16,7 +21,7 @@ public:
     // `heir` may be null. Throws InputError unless it is another console of the mesh, and signed on.
     ShiftChange(const NodeTarget& leaver, const NodeTarget* heir, std::chrono::duration<double> timeout);
 
-    // Releases one of /v1/held/subjects, and has any heir take it. Throws CommandFailure, which says how it
+    // Releases one of /v1/held/subjects, and has any heir take it. Throws HandOverFailure, which says how it
     // stands.
     void hand_over(const nlohmann::json& held) const;
     // Gives the heir a try of each open command that may go, in order. Call it until is_complete().
