@@ -18,4 +18,4 @@ A console holds 840 timers, and reads a signal for each packet of its API. Relay
 
 ## What is left
 
-A signal does not say how many bytes came. So a request from the middle of a pipeline is dated only by the pipeline's first and last bytes. Past two minutes of a freeze, a followed request is dated within 15 s. Either goes out with no greatest age, and only a routine command can expire by that doubt.
+A signal does not say how many bytes came. So a request from the middle of a pipeline is dated only by the pipeline's first and last bytes. Past two minutes of a freeze, a followed request is dated within 15 s. Either goes out with no greatest age, and only a routine command other than "close" can expire by that doubt.

@@ -151,7 +151,8 @@ OwnLog Node::Parts::own_log() {
             [this](LogIndex index) { return shared_past_.includes(index); },
             [this] { return order_.may_predate_format_4() ? log_index_max : config_.inheritance.entries; },
             submitted_from,
-            [this](const Entry& entry) { return roster_.can_tell(entry); }};
+            [this](const Entry& entry) { return roster_.can_tell(entry); },
+            [submitted_from](const Entry& entry) { return submitted_from(entry).has_value(); }};
 }
 
 void Node::Parts::on_entry(LogIndex index, const StoredEntry& entry) {

@@ -5,6 +5,7 @@ import time
 import uuid
 from urllib.parse import urlsplit
 
+import pytest
 from live_mesh import PATIENCE_S, eventually
 from test_console_page_faults import boot
 from test_overtaking_and_names import fate, leave_alone
@@ -51,17 +52,18 @@ def test_one_that_waits_behind_the_urgent_command_is_not(stranded_console):
         assert states(stranded_console, 2)["open"] == "queued"
 
 
-def test_a_zones_urgent_sound_leaves_its_gates_their_close(field: Field):  # noqa: F811
+@pytest.mark.parametrize("sound", ["sound", "sound: the fire is close"])
+def test_a_zones_urgent_sound_leaves_its_gates_their_close(field: Field, sound):  # noqa: F811
     field.rows[6] = "siren,siren,north"
     field.truck.log(field.change("--rename")["index"])
     others = leave_alone(field)
     close = field.truck.send("close", targets="zone:north", retry_key=uuid.uuid4(), wait="queued")
-    field.truck.send("sound", targets="zone:north", urgent="true", wait="queued")
+    field.truck.send(sound, targets="zone:north", urgent="true", wait="queued")
     for node in others:
         node.start()
     assert fate(field.truck, close)["state"] == "accepted"
     eventually(lambda: [(entry["text"], entry["verdict"]) for entry in field.gate.call("GET", "/v1/log", target=4).lines
-                        if entry["targets"]] == [("sound", "applies"), ("close", "applies")])
+                        if entry["targets"]] == [(sound, "applies"), ("close", "applies")])
 
 
 def test_nothing_is_passed_on_after_a_command_that_the_heir_has_given_up(mesh):

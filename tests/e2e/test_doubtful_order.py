@@ -1,6 +1,8 @@
 """A command is not cancelled by an urgent command that may have been given before it."""
 
+import time
 import uuid
+import zlib
 
 import pytest
 from live_mesh import eventually
@@ -32,6 +34,36 @@ def test_the_retry_of_an_old_command_spares_one_from_before_a_restart(mesh, old,
     end = truck.send("end", targets=3, wait="delivered")["index"]
     gate = next(node for node in mesh.nodes if node.id == 3)
     assert [entry["text"] for entry in gate.log(end) if entry["verdict"] == "applies"][-3:] == [old, new, "end"]
+
+
+@pytest.mark.parametrize("old, new", [("sound", "stop"), ("close", "open")])
+def test_a_logged_retry_spares_a_newer_command_at_a_console_that_restarted_cut_off(mesh, old, new):
+    truck = mesh.consoles[1]
+    urgent = {"targets": 3, "urgent": "true", "expiry_s": "never"}
+    key = uuid.uuid4()
+    truck.log(mesh.consoles[0].send(old, retry_key=key, wait="delivered", **urgent)["index"])
+    boot(truck, in_reach=False)
+    newer = truck.send(new, wait="queued", **urgent)
+    time.sleep(1)  # longer than any error in dating
+    assert truck.send(old, retry_key=key, wait="queued", **urgent)["repeat"]
+    assert truck.command(newer)["state"] == "queued"
+
+
+def dated(ms, text, targets, urgent):
+    digits = f"{7:08x}{ms:011x}{0:07x}"
+    checksum = zlib.crc32(f"{digits} {urgent:d} {targets} {text}".encode()) & 0xFFFF
+    return {"targets": targets, "urgent": str(urgent).lower(), "expiry_s": "never",
+            "retry_key": f"{digits[:8]}-{digits[8:12]}-8{digits[12:15]}-8{digits[15:18]}-{digits[18:]}{checksum:04x}"}
+
+
+@pytest.mark.parametrize("older, later, is_sent", [("close", "sound: the fire is close", True),
+                                                   ("close", "open, and stop the sirens", False),
+                                                   ("sound: the fire is close", "stop", False)])
+def test_an_urgent_retry_gives_way_by_the_actions_and_not_by_other_words(mesh, older, later, is_sent):
+    base, truck = mesh.consoles
+    truck.log(base.send(later, wait="delivered", **dated(20, later, 3, True))["index"])
+    retry = truck.submit(older, **dated(10, older, 3, True)).json
+    assert (fate(truck, retry)["state"] == "accepted") == is_sent
 
 
 def test_a_console_that_signs_off_logs_its_countermand_first(mesh):

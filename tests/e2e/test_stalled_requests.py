@@ -20,7 +20,7 @@ def begin_another_request(link):
     link.sock.sendall(b"GET /v1/status HTTP/1.1\r\n")
 
 
-def give_in_a_stall(console, expiry_s, follow, options="", before=lambda link: None):
+def give_in_a_stall(console, expiry_s, follow, options="", before=lambda link: None, text="open"):
     console.send(b"hello", wait="delivered")
     with connect(console) as link:
         ask(link, console, "GET", "/v1/status").read()
@@ -28,14 +28,14 @@ def give_in_a_stall(console, expiry_s, follow, options="", before=lambda link: N
         time.sleep(0.3)
         before(link)
         target = f"/v1/commands?wait=queued&expiry_s={expiry_s}{options}"
-        link.request("POST", target, b"open", {"Authorization": f"Bearer {console.token}"})
+        link.request("POST", target, text.encode(), {"Authorization": f"Bearer {console.token}"})
         time.sleep(2.2)
         follow(link)
         console.process.send_signal(signal.SIGCONT)
 
         def settled():
             commands = console.call("GET", "/v1/commands").lines
-            return [one for one in commands if one["text"] == "open" and (one["index"] or one["state"] == "expired")]
+            return [one for one in commands if one["text"] == text and (one["index"] or one["state"] == "expired")]
 
         return eventually(settled)[0]
 
@@ -65,11 +65,11 @@ def test_one_that_came_late_in_the_stall_is_live_and_has_its_own_age(lone_consol
     assert entry["age_max_s"] >= 2.2 * SPEED
 
 
-def give_between_others(console, expiry_s, options=""):
+def give_between_others(console, expiry_s, options="", text="open"):
     def ask_first(link):
         link.sock.sendall(f"GET /v1/status HTTP/1.1\r\nAuthorization: Bearer {console.token}\r\n\r\n".encode())
 
-    return give_in_a_stall(console, expiry_s, say_goodbye, options, ask_first)
+    return give_in_a_stall(console, expiry_s, say_goodbye, options, ask_first, text)
 
 
 @pytest.mark.parametrize("options", ["", "&targets=1"])
@@ -82,6 +82,12 @@ def test_an_urgent_one_that_only_may_have_expired_is_sent_and_is_not_live(lone_c
     assert command["state"] == "accepted"
     entry = logged_open(lone_console)
     assert (entry["text"], entry["expired"], entry["age_max_s"]) == ("open", True, None)
+
+
+def test_so_is_a_routine_close(lone_console):
+    assert give_between_others(lone_console, 2 * SPEED, "&targets=1", "close")["state"] == "accepted"
+    entry = logged_open(lone_console)
+    assert (entry["text"], entry["expired"], entry["age_max_s"]) == ("close", True, None)
 
 
 def test_a_goodbye_puts_no_command_behind_a_later_urgent_one(lone_console):

@@ -70,25 +70,29 @@ void sort_by_kinds(Submission& submission, const RosterLog& roster) {
     const std::string action = units.empty() ? "" : action_in(submission.payload);
     submission.ends_protection = action == "open" || action == "stop";
     const Family meant = family_of_action(action);
-    if (meant == Family::none || also_speaks_to_others(submission.payload, meant)) {
-        submission.moves = meant == Family::none ? Moves::unknown : Moves::both;
+    if (meant == Family::none) {
         return;
     }
     submission.moves = meant == Family::barrier ? Moves::gates : Moves::sirens;
+    submission.may_move_both = also_speaks_to_others(submission.payload, meant);
+    if (submission.may_move_both && submission.ends_protection) {
+        return;
+    }
     std::ranges::sort(units);
     CommandUpdate progress;
     for (const NodeId unit : units) {
         progress.receipts.push_back({.target = unit});
     }
     mark_bystanders(submission, roster, progress);
-    const bool may_stop_gates = action == "stop" && !mentions_an_alarm(submission.payload);
+    const bool is_for_both =
+        submission.may_move_both || (action == "stop" && !mentions_an_alarm(submission.payload));
     for (const Receipt& receipt : progress.receipts) {
         const Family own = family_of_kind(roster.label_at(receipt.target, end_of_log).kind);
         const bool is_by_zone =
             !submission.zone.empty() ||
             (submission.named_units && std::ranges::count(*submission.named_units, receipt.target) == 0);
         // Its receipt is awaited if no member is known to be meant, but it need not lose its own commands.
-        if (receipt.stands_by || (is_by_zone && own == counterpart_of(meant) && !may_stop_gates)) {
+        if (receipt.stands_by || (is_by_zone && own == counterpart_of(meant) && !is_for_both)) {
             submission.bystanders.push_back(receipt.target);
         } else if (own == meant) {
             submission.addressees.push_back(receipt.target);

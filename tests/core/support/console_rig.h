@@ -47,6 +47,7 @@ public:
         OwnLog own{log,         *repeats, read, inherited, hash_at, [this] { return withholds_entries; },
                    submitted_by};
         own.former_through = [this] { return former_through; };
+        own.can_date = [this](const Entry&) { return can_date; };
         own.members = members;
         own.knows_members = [this](const Entry&) { return static_cast<bool>(members); };
         console = std::make_unique<Console>(config.id, Recovered{disk.records, damaged}, std::move(own),
@@ -132,6 +133,7 @@ public:
     LogIndex inherited = 0;
     LogIndex former_through = 0;
     bool withholds_entries = false;
+    bool can_date = true;
     std::optional<Instant> logged_by;  // when the commands in its log were submitted, at the latest
     std::function<Instant(const Entry&)> date_of;              // the same, for each entry
     std::function<std::vector<NodeId>(const Entry&)> members;  // of its zone; set it before a boot

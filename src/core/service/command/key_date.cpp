@@ -56,6 +56,10 @@ std::array<TryMark, 2> dating_marks(KeyDate date, Moves moves) {
     return {clock, clock ^ (static_cast<TryMark>(moves) << key_ms_bits | date.ms)};
 }
 
+TryMark both_kinds_mark() {
+    return mark_of({dating_seed}, {});
+}
+
 std::optional<Moves> given_after(const Entry& urgent, KeyDate date) {
     const TryMark clock = dating_marks(date).front();
     const auto is_later = [&](TryMark first, TryMark second) {

@@ -27,11 +27,13 @@ struct KeyedWords {
 [[nodiscard]] std::string dated_key(KeyDate date, const KeyedWords& words, std::uint64_t chance);
 [[nodiscard]] std::optional<KeyDate> date_of_key(std::string_view key, const KeyedWords& words);
 
-// What a command moves, as its host reads its words.
-enum class Moves : std::uint8_t { unknown, gates, sirens, both };
+// What a command's action moves, as its host reads its words.
+enum class Moves : std::uint8_t { unknown, gates, sirens };
 
 // An urgent entry tells its date by two marks in a row. The first is the same for every date of a clock.
 [[nodiscard]] std::array<TryMark, 2> dating_marks(KeyDate date, Moves moves = {});
+// It has this mark too if its other words may speak to the other kind of unit.
+[[nodiscard]] TryMark both_kinds_mark();
 // What it moves, if it was given after that date.
 [[nodiscard]] std::optional<Moves> given_after(const Entry& urgent, KeyDate date);
 

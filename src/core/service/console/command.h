@@ -67,9 +67,8 @@ struct Submission {
     // Only if another console has passed it on: the marks of what it overtook there. Of that console's
     // commands it overtakes only those here. It keeps that console's roster_number.
     std::optional<std::vector<RetryTag>> passed_marks;
-    Duration lay_unread{};  // the part of `waited` that its host has measured itself
-    Duration
-        doubtful_wait{};  // it may have waited this much longer: its expiry counts that, and its place not
+    Duration lay_unread{};     // the part of `waited` that its host has measured itself
+    Duration doubtful_wait{};  // it may have waited this much longer: its age counts that, and its place not
     std::optional<Duration> given_within;  // for its place among the others, if `waited` says nothing of that
     // By the roster's kinds, as its host reads its words: the targets that it is for, and the members of its
     // zones that it is not for. Both rise.
@@ -77,6 +76,7 @@ struct Submission {
     std::vector<NodeId> bystanders;
     bool ends_protection = false;  // by its words too: "open" or "stop", which a doubt may cost its turn
     Moves moves = Moves::unknown;
+    bool may_move_both = false;  // as "sound, then close" does, and "sound, the fire is close" does not
     std::optional<KeyDate> key_date;
     std::optional<Duration> arrived;  // on its host's own clock, which orders requests more exactly
     Duration claimed_wait{};  // if it was passed on: the part of `waited` that no console has measured
@@ -85,6 +85,12 @@ struct Submission {
 // As "close" and "sound" do.
 inline bool begins_protection(const Submission& submission) {
     return submission.moves != Moves::unknown && !submission.ends_protection;
+}
+
+// The part of a doubtful wait that can expire it. Doubt alone must not cost a "close".
+inline Duration expiring_doubt(const Submission& submission) {
+    return begins_protection(submission) && submission.moves == Moves::gates ? Duration{}
+                                                                             : submission.doubtful_wait;
 }
 
 enum class CommandState : std::uint8_t {

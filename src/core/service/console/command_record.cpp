@@ -305,6 +305,7 @@ Bytes encode_precedence(const CommandRecord& record) {
         out.bits(date->ms, key_ms_bits);
     }
     out.bits(static_cast<std::uint64_t>(record.submission.moves), moves_bits);
+    out.flag(record.submission.may_move_both);
     return std::move(out).take();
 }
 
@@ -328,6 +329,7 @@ bool decode_precedence(ByteView bytes, CommandRecord& record) {
     }
     if (in.bits_left() >= moves_bits) {
         record.submission.moves = static_cast<Moves>(in.bits(moves_bits));
+        record.submission.may_move_both = in.bits_left() > 0 && in.flag();
     }
     return in.ok();
 }

@@ -23,6 +23,9 @@ constexpr std::size_t dating_room_min = 8;
 void tell_date(const Submission& own, Entry& entry) {
     if (own.urgent && own.key_date && !own.targets.empty() && room_for_marks(entry) > dating_room_min) {
         std::ranges::copy(dating_marks(*own.key_date, own.moves), std::back_inserter(entry.overtaken));
+        if (own.may_move_both) {
+            entry.overtaken.push_back(both_kinds_mark());
+        }
     }
 }
 
@@ -34,16 +37,19 @@ bool names_a_zone(const CommandRecord& command) {
     return is_to_zone(command) || command.submission.named_units;
 }
 
-// The log knows no topics, so what may be a "close" gives way only to a command that moves the same.
-bool gives_way_by_date(const Submission& older, Moves later) {
-    if (older.ends_protection && !older.first_try) {
-        return true;
-    }
-    if (older.moves == Moves::unknown) {
+bool may_move_both(const Entry& urgent) {
+    return std::ranges::count(urgent.overtaken, both_kinds_mark()) > 0;
+}
+
+// The log knows no topics, so what may be a "close" gives way only to a command that surely moves the same.
+bool gives_way_by_date(const Submission& older, const Entry& urgent) {
+    if (older.moves == Moves::unknown && !older.ends_protection) {
         return !older.urgent;
     }
-    return later == older.moves || later == Moves::both ||
-           (older.moves == Moves::both && later != Moves::unknown && !older.urgent);
+    const Moves later = given_after(urgent, older.key_date.value()).value();
+    return later == older.moves ||
+           (older.ends_protection &&
+            (!older.first_try || may_move_both(urgent) || (older.may_move_both && later != Moves::unknown)));
 }
 
 // Another try of it goes by the roster of its own time.
@@ -67,13 +73,15 @@ bool binds(const Passer& passer, const BookedCommand& command) {
 }
 
 // Nothing if only their entries' times can tell, and its own may be far off.
-std::optional<Yields> how_to_yield(const BookedCommand& command, const BookedCommand& later) {
+std::optional<Yields> how_to_yield(const BookedCommand& command, const BookedCommand& later,
+                                   const WaitingLine& line) {
     const Submission& own = command.submission;
     if (is_first_try(later) || own.ends_protection ||
         is_earlier(own.key_date, later.submission.key_date).has_value()) {
         return Yields::unless_earlier;
     }
-    const bool is_timed = command.submitted && !own.has_unknown_wait && own.waited <= own.lay_unread;
+    const bool is_timed =
+        line.can_tell_wait(command) && !own.has_unknown_wait && own.waited <= own.lay_unread;
     return is_timed ? std::optional{Yields::if_later} : std::nullopt;
 }
 
@@ -100,8 +108,14 @@ bool cancel_targets(CommandRecord& command, const auto& is_taken) {
     return true;
 }
 
-// Its bystanders must not use up the few members that a command to a zone can leave out.
-bool cancel_by_date(CommandRecord& command, const std::vector<NodeId>& units) {
+// Its bystanders must not use up the few members that a command to a zone can leave out. A command for
+// gates leaves the sirens their "stop".
+bool cancel_by_date(CommandRecord& command, const Entry& urgent, std::vector<NodeId> units) {
+    if (const Submission& own = command.submission;
+        own.moves == Moves::sirens && !may_move_both(urgent) &&
+        given_after(urgent, own.key_date.value()) == Moves::gates) {
+        std::erase_if(units, [&](NodeId unit) { return std::ranges::binary_search(own.addressees, unit); });
+    }
     const auto stands_by = [&](NodeId unit) {
         return is_to_zone(command) && std::ranges::binary_search(command.submission.bystanders, unit);
     };
@@ -317,8 +331,7 @@ std::vector<Entry> Overtaker::later_by_date(const CommandRecord& command) const 
     }
     std::vector<Entry> later = log_.repeats.urgent_since(*own.key_date);
     std::erase_if(later, [&](const Entry& urgent) {
-        return (own.first_try && tries_.is_own(urgent)) ||
-               !gives_way_by_date(own, given_after(urgent, *own.key_date).value()) ||
+        return (own.first_try && tries_.is_own(urgent)) || !gives_way_by_date(own, urgent) ||
                urgent.verdict == Verdict::overridden || (urgent.zone && !log_.knows_members(urgent));
     });
     return later;
@@ -341,7 +354,7 @@ bool Overtaker::make_way(BookedCommand& command) {
     }
     for (Entry& later : later_by_date(command)) {
         const std::vector<Receipt> before = command.progress.receipts;
-        const bool has_some_left = cancel_by_date(command, units_of(later));
+        const bool has_some_left = cancel_by_date(command, later, units_of(later));
         if (command.progress.receipts == before) {
             continue;
         }
@@ -405,7 +418,7 @@ bool Overtaker::awaits_later_urgent(const BookedCommand& command, bool has_read_
 bool Overtaker::can_yield_to_all(const BookedCommand& command) const {
     const std::vector<Passer> rivals = rivals_of(command);
     const auto can_yield = [&](const Passer& rival) {
-        return how_to_yield(command, rival.urgent).has_value();
+        return how_to_yield(command, rival.urgent, line_).has_value();
     };
     return rivals.size() <= yielding_marks_max &&
            (begins_protection(command.submission) || std::ranges::all_of(rivals, can_yield));
@@ -415,7 +428,7 @@ std::vector<TryMark> Overtaker::yielding_marks(const BookedCommand& command) con
     std::vector<TryMark> marks;
     for (const Passer& rival : rivals_of(command) | std::views::take(yielding_marks_max)) {
         const BookedCommand& later = rival.urgent;
-        const std::optional<Yields> when = how_to_yield(command, later);
+        const std::optional<Yields> when = how_to_yield(command, later, line_);
         if (when || !begins_protection(command.submission)) {
             marks.push_back(yielding_mark(mark_of(shortened(tries_.tag_of(later)), later.submission.payload),
                                           when.value_or(Yields::unless_earlier)));
@@ -497,6 +510,7 @@ std::set<TryMark> Overtaker::marks_of(const BookedCommand& urgent, Naming naming
     }
     const Passer passer = precedence_.passer(urgent);
     const std::optional<Passer> cover = logged_cover_of(urgent);
+    const std::vector<NodeId> left = remaining_targets(urgent);
     std::size_t ended_and_passed = 0;
     for (const auto& [sequence, command] : book_.by_sequence() | std::views::reverse) {
         const CommandState state = command.progress.state;
@@ -518,7 +532,12 @@ std::set<TryMark> Overtaker::marks_of(const BookedCommand& urgent, Naming naming
         if (leaves_an_addressee(urgent.submission, command.submission)) {
             continue;  // the log knows no kinds, and would take those from its retry too
         }
-        if (takes_a_target(urgent.submission, command.submission)) {
+        // What is left of the urgent one would void a retry whole that has no target to leave out for it.
+        const bool is_missed =
+            naming == Naming::unstamped && command.progress.cancelled_by != urgent.progress.ticket &&
+            std::ranges::none_of(command.submission.targets,
+                                 [&](NodeId unit) { return std::ranges::binary_search(left, unit); });
+        if (!is_missed && takes_a_target(urgent.submission, command.submission)) {
             tries_.add_marks(command, marks);
         } else if (may_come_to_share(command, urgent) && (!ended_before(urgent) || names_a_zone(command) ||
                                                           ++ended_and_passed <= ended_and_passed_max)) {

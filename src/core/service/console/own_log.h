@@ -27,6 +27,8 @@ struct OwnLog {
         return std::nullopt;
     };
     std::function<bool(const Entry&)> knows_members = [](const Entry&) { return false; };
+    // Its age has an upper bound. Otherwise submitted_by() may be any time too late.
+    std::function<bool(const Entry&)> can_date = [](const Entry&) { return true; };
 };
 
 }  // namespace emberline

@@ -50,15 +50,20 @@ Stamp Packer::mesh_time_at(Instant instant) const {
 // assumes anyway.
 void Packer::date(Entry& entry, const BookedCommand& command, Instant leaves, Stamp lead) const {
     const Submission& submission = command.submission;
+    // If doubt alone could expire a "close" on its way, it tells no wait, and reads neither live nor expired.
+    bool may_have_expired = false;
     if (const std::optional<Instant> expiry = line_.expiry_of(command); expiry && submission.expiry_travels) {
+        const Duration most = pace_.real(std::max(*expiry - leaves, Duration{}));
+        const Duration least = most - (submission.doubtful_wait - expiring_doubt(submission));
+        may_have_expired = least < std::min<Duration>(most - std::chrono::seconds{1}, expiry_default);
         entry.expires_after_s =
-            std::chrono::floor<std::chrono::seconds>(pace_.real(std::max(*expiry - leaves, Duration{})))
+            std::chrono::floor<std::chrono::seconds>(may_have_expired ? most : std::max(least, Duration{}))
                 .count();
     }
     // All of mesh time would tell its readers nothing.
     const bool is_undated_broadcast = !command.submitted && command.came_at.value_or(0) == 0 && !entry.zone &&
                                       entry.targets.empty() && !entry.expires_after_s;
-    if (submission.has_unknown_wait || is_undated_broadcast) {
+    if (submission.has_unknown_wait || may_have_expired || is_undated_broadcast) {
         entry.waited_s = waited_unknown;
     } else if (!command.submitted) {
         set_wait(entry, pace_.real((mesh_time_at(leaves) - command.came_at.value_or(0)) * stamp_tick), false);

@@ -37,7 +37,8 @@ bool has(const std::vector<NodeId>& units, NodeId unit) {
 // A gate may heed its zone's "stop" too, but that is no reason to keep a "close" from it.
 bool leaves(const Submission& one, const Submission& other, NodeId unit) {
     const bool is_by_zone = !one.zone.empty() || (one.named_units && !has(*one.named_units, unit));
-    const bool is_for_others = is_by_zone && begins_protection(other) && !one.addressees.empty() &&
+    const bool is_for_others = is_by_zone && begins_protection(other) &&
+                               (begins_protection(one) || !one.addressees.empty()) &&
                                has(one.targets, unit) && !has(one.addressees, unit);
     return has(other.addressees, unit) &&
            (has(one.bystanders, unit) || (is_for_others && one.moves != other.moves));
@@ -95,6 +96,9 @@ Passer Precedence::passer(const BookedCommand& urgent) const {
         // If this console's id sent it so lately, an earlier boot did: no copy takes over as fast.
         const Duration head_start = tries_.is_own(entry) ? dating_error_max : Duration{};
         passer.tried_by = std::min(log_.submitted_by(entry) + error, stamped_by - head_start);
+        Entry stamping = entry;
+        stamping.waited_s = 0;
+        passer.is_try_dated = log_.can_date(stamping);
         passer.tried_from = entry.index > log_.inherited ? given_between(entry).first : 0;
     }
     return passer;
@@ -108,8 +112,9 @@ Precedence::Order Precedence::against_logged_try(const BookedCommand& command, c
     if (given >= passer.tried_by) {
         return Order::newer;
     }
-    const bool is_sure = given.value_or(line_.began()) < *passer.tried_by - dating_error_max ||
-                         (!given && command.taken_by && command.taken_by < passer.tried_from);
+    const bool is_sure =
+        (passer.is_try_dated && given.value_or(line_.began()) < *passer.tried_by - dating_error_max) ||
+        (!given && command.taken_by && command.taken_by < passer.tried_from);
     return is_sure ? Order::older : Order::in_doubt;
 }
 

@@ -13,6 +13,7 @@ struct Passer {
     std::optional<Stamp> tried_from;    // and the earliest, in mesh time
     std::optional<Instant> given_from;  // the earliest time at which this one was given
     std::optional<Instant> given_by;  // the latest, if it is of an earlier boot and that is all that is known
+    bool is_try_dated = false;        // `tried_by` is more than a bound
 };
 
 // The one rule of which commands an urgent one overtakes, and at which units. It reads only the book and the

@@ -78,9 +78,16 @@ std::optional<Instant> WaitingLine::expiry_of(const BookedCommand& command) cons
         return std::nullopt;
     }
     const Duration left =
-        std::max(*command.submission.expiry - command.submission.waited - command.submission.doubtful_wait,
+        std::max(*command.submission.expiry - command.submission.waited - expiring_doubt(command.submission),
                  Duration{});
     return *command.submitted + pace_.on_clock(left);
+}
+
+bool WaitingLine::can_tell_wait(const BookedCommand& command) const {
+    constexpr std::chrono::seconds stamped_within{15};  // with the lead of the slowest disk
+    const std::optional<Instant> given = given_at(command);
+    return given && command.submission.doubtful_wait == Duration{} &&
+           pace_.real(latest_ - *given) + stamped_within < std::chrono::seconds{waited_unknown};
 }
 
 bool WaitingLine::expired_on_its_way(const BookedCommand& command) const {

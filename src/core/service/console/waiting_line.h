@@ -11,7 +11,10 @@ public:
     explicit WaitingLine(Pace pace) : pace_(pace) {}
 
     // Commands of earlier boots were given before the first time that it is told.
-    void note_time(Instant now) { began_ = std::min(began_, now); }
+    void note_time(Instant now) {
+        began_ = std::min(began_, now);
+        latest_ = std::max(latest_, now);
+    }
     [[nodiscard]] Instant began() const { return began_; }
 
     void add(BookedCommand& command);
@@ -35,6 +38,8 @@ public:
     // When it reached the console that has passed it on.
     [[nodiscard]] std::optional<Instant> first_taken_at(const BookedCommand& command) const;
     [[nodiscard]] bool expired_on_its_way(const BookedCommand& command) const;
+    // Its wait is not too long, nor too doubtful, for an entry that is stamped soon to tell it to the second.
+    [[nodiscard]] bool can_tell_wait(const BookedCommand& command) const;
 
 private:
     struct UrgentFirst {
@@ -43,6 +48,7 @@ private:
 
     Pace pace_;
     Instant began_ = Instant::max();
+    Instant latest_;
     std::set<BookedCommand*, UrgentFirst> turns_;
     std::set<BookedCommand*> too_late_;
     std::map<std::pair<Instant, Ticket>, BookedCommand*> expiries_;

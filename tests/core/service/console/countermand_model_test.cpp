@@ -340,6 +340,14 @@ TEST(CountermandModel, NorIfTheOlderOnesOwnEntryHasYielded) {
     Incident{Seed{6861}, Keys::dated}.play();
 }
 
+TEST(CountermandModel, NorIfTheOlderOneHasWaitedTooLongForItsEntryToTell) {
+    Incident{Seed{23904}, Keys::plain}.play();
+}
+
+TEST(CountermandModel, NorIfTheUrgentOneHasLostTheTargetsThatTheyShare) {
+    Incident{Seed{1110}, Keys::plain_of_opens}.play();
+}
+
 TEST(CountermandModel, NorIfEachIsAnOpen) {
     play_incidents(Keys::plain_of_opens);
 }

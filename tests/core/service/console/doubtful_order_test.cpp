@@ -130,6 +130,115 @@ TEST(KeyDate, AnOpenThatWasHeldUpDoesNotFollowItsSendersCloseAtAnotherConsole) {
     }
 }
 
+Submission first_open() {
+    Submission open = dated(10, lasting("open", {pump}));
+    open.first_try = open.ends_protection = true;
+    open.moves = Moves::gates;
+    return open;
+}
+
+StoredEntry later_close(std::vector<NodeId> targets) {
+    ConsoleRig second{2, NodeId{2}};
+    Submission close = dated(20, urgent("close", std::move(targets)));
+    close.moves = Moves::gates;
+    second.admit();
+    second.submit(close);
+    return second.stamp_entry();
+}
+
+TEST(KeyDate, NorAfterALongCutWithALongLog) {
+    for (const NodeId closed : {pump, valve}) {
+        ConsoleRig rig;
+        const Ticket ticket = rig.submit(first_open());
+        rig.queue().on_timer(rig.now += 60s);
+        rig.log.tip.index = 1;
+        rig.admit();
+        rig.stamp();
+        rig.queue().on_timer(rig.now += 60s);
+        rig.stamp();
+        EXPECT_EQ(rig.state(ticket), queued);
+        rig.deliver(later_close({closed}));
+        rig.be_heard();
+        rig.stamp();
+        EXPECT_EQ(rig.state(ticket), closed == pump ? cancelled : pending);
+    }
+}
+
+TEST(KeyDate, NorAfterAStallThatLeftItsConsoleAdmitted) {
+    ConsoleRig rig;
+    rig.admit();
+    Submission open = first_open();
+    open.waited = open.lay_unread = 2s;
+    rig.submit(open);
+    rig.log.tip.index = 1;
+    rig.be_heard();
+    EXPECT_FALSE(rig.queue().has_next());
+    rig.log.tip.index = 2;  // what has come since holds it no longer
+    rig.be_heard();
+    rig.deliver(later_close({valve}));
+    EXPECT_TRUE(rig.queue().has_next());
+}
+
+TEST(KeyDate, ItIsUnsentRatherThanHoldACloseForALongLog) {
+    ConsoleRig rig;
+    const Ticket ticket = rig.submit(first_open());
+    rig.submit(lasting("close", {pump}));
+    rig.queue().on_timer(rig.now += 60s);
+    rig.log.tip.index = 1500;
+    rig.admit();
+    EXPECT_FALSE(rig.queue().has_next());
+    rig.queue().on_timer(rig.now += 3s);
+    EXPECT_EQ(open_entry(1501, rig.stamp_entry()).payload, bytes_of("close"));
+    EXPECT_EQ(rig.state(ticket), unsent);
+}
+
+TEST(KeyDate, ASoundThatMayBeForGatesTooStopsAnOpenButNoClose) {
+    ConsoleRig second{1, NodeId{1}};
+    ConsoleRig third{2, NodeId{2}};
+    Submission sound = dated(20, urgent("sound, the fire is close", {pump}));
+    sound.moves = Moves::sirens;
+    sound.may_move_both = true;
+    second.submit(sound);
+    second.boot();
+    second.admit();
+    second.be_heard();
+    third.deliver(second.stamp_entry());
+    EXPECT_EQ(third.state(third.submit(first_open())), cancelled);
+    Submission close = dated(11, urgent("close", {pump}));
+    close.moves = Moves::gates;
+    EXPECT_EQ(third.state(third.submit(close)), queued);
+}
+
+Submission retried_stop() {
+    Submission stop = dated(10, urgent("stop", {pump, valve}));
+    stop.ends_protection = true;
+    stop.moves = Moves::sirens;
+    stop.addressees = {valve};
+    return stop;
+}
+
+TEST(KeyDate, ARetriedStopIsNotGivenUpForASlowRoundOfTheOrder) {
+    ConsoleRig rig;
+    rig.admit();
+    const Ticket ticket = rig.submit(retried_stop());
+    Submission close = lasting("close", {pump});
+    close.moves = Moves::gates;
+    rig.submit(close);
+    rig.queue().on_timer(rig.now += 5s);
+    rig.stamp();
+    rig.be_heard();
+    rig.stamp();
+    EXPECT_EQ(rig.state(ticket), pending);
+}
+
+TEST(KeyDate, NorDoesALaterCloseKeepItFromItsSirens) {
+    ConsoleRig rig;
+    rig.deliver(later_close({pump, valve}));
+    const Ticket ticket = rig.submit(retried_stop());
+    EXPECT_EQ(rig.state(ticket), queued);
+    EXPECT_THAT(remaining_targets(*rig.console->book().find(ticket)), testing::ElementsAre(valve));
+}
+
 TEST(KeyDate, AnotherConsolesCommandHoldsBackNoRetryOfAnUrgentClose) {
     ConsoleRig second{1, NodeId{1}};
     ConsoleRig third{2, NodeId{2}};
@@ -243,7 +352,8 @@ TEST(KeyDate, OneForBothKindsGivesWayToEitherButNotOverBystanders) {
     second.submit(open);
     third.deliver(second.stamp_entry());
     Submission both = dated(10, lasting("close and sound", {open.targets.front()}));
-    both.moves = Moves::both;
+    both.moves = Moves::gates;
+    both.may_move_both = true;
     EXPECT_NE(third.state(third.submit(both)), queued);
     Submission close = dated(11, lasting("close", open.targets));
     close.targets.push_back(pump);

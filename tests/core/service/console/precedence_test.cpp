@@ -83,6 +83,36 @@ TEST(Precedence, OneThatTheLogAnswersAtOnceStillOvertakesWhatIsOlderThanItsEntry
     EXPECT_EQ(rig.state(newer), queued);
 }
 
+TEST(Precedence, ButNotAtAConsoleThatCannotDateThatEntry) {
+    ConsoleRig rig;
+    ConsoleRig other{1, NodeId{2}};
+    rig.can_date = false;
+    const Submission close = keyed('1', urgent("close", {gate}));
+    other.admit();
+    other.submit(close);
+    rig.deliver(other.stamp_entry());
+    const Ticket newer = rig.submit(after(0s, lasting("open", {gate})));
+    rig.now += 5s;
+    rig.submit(close);
+    EXPECT_EQ(rig.state(newer), queued);
+}
+
+TEST(Precedence, NorDoesARetryCancelACloseIfSuchAnEntryComesAfterIt) {
+    ConsoleRig rig;
+    ConsoleRig other{1, NodeId{2}};
+    rig.can_date = false;
+    const Submission open = after(0s, keyed('1', urgent("open", {gate})));
+    other.admit();
+    other.submit(open);
+    const Ticket newer = rig.submit(lasting("close", {gate}));
+    rig.now += 5s;
+    rig.submit(open);
+    rig.deliver(other.stamp_entry());
+    rig.admit();
+    rig.stamp();
+    EXPECT_EQ(rig.state(newer), pending);
+}
+
 TEST(Precedence, AnUrgentCloseThatMayLoseSomeTargetsAwaitsFreshWordOfTheLog) {
     ConsoleRig rig;
     ConsoleRig other{1, NodeId{2}};
