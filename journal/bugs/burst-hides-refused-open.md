@@ -4,4 +4,8 @@
 
 **Cause,** as read. The console reminds a unit of its newest eight failures, and superseded commands count.
 
-**Open.** No fix has been tried, and no test shows it.
+**Fix.** It keeps eight of each sort of command, by the first word, or for JSON by all but its numbers. The newest of each sort and unit go first. A request is no longer than before.
+
+**Left.** A request holds 48 reminders, and a console that is off makes none.
+
+**Tests.** `OwnCommandsStory.AndDozensOfAnotherTopics…`. `OwnCommandsStory.OpenBug…` is expected to fail.

@@ -2,6 +2,7 @@
 #include "core/service/receipt/own_commands.h"
 #include "sim/simulated_register.h"
 #include "sim/stories.h"
+#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -15,7 +16,7 @@ protected:
     void SetUp() override { warm_up(mesh); }
 
     LogIndex send(Submission submission) {
-        submission.payload = {++sent};
+        submission.payload = submission.payload.empty() ? Bytes{++sent} : submission.payload;
         const Mesh::Submitted& command = mesh.submitted().at(mesh.submit(node(1), std::move(submission)));
         EXPECT_TRUE(mesh.run_until([&] { return command.progress.index.has_value(); }, 1min));
         mesh.run_for(5s);
@@ -45,6 +46,13 @@ protected:
         });
         mesh.run_for(10s);
         return index;
+    }
+
+    void cut_power_and_lose_gate() {
+        std::vector<NodeId> units = mesh.nodes();
+        std::ranges::for_each(units, [&](NodeId unit) { mesh.crash(unit); });
+        std::erase(units, gate);
+        std::ranges::for_each(units, [&](NodeId unit) { mesh.boot(unit); });
     }
 
     // As long as `emberline act` waits before it restores a position.
@@ -107,12 +115,33 @@ TEST_F(OwnCommandsStory, AlsoIfAPowerCutHasMadeTheMeshForgetThat) {
         mesh.call(gate, [&](Node& unit, Instant now) { unit.report_outcome(now, of_lamp, Outcome::done); });
         mesh.run_for(5s);
     }
-    std::vector<NodeId> units = mesh.nodes();
-    std::ranges::for_each(units, [&](NodeId unit) { mesh.crash(unit); });
-    std::erase(units, gate);
-    std::ranges::for_each(units, [&](NodeId unit) { mesh.boot(unit); });
+    cut_power_and_lose_gate();
     install_new_gate();
     EXPECT_TRUE(knows(failed_before, failed));
+}
+
+TEST_F(OwnCommandsStory, AndDozensOfAnotherTopicsCommandsHaveFailedSince) {
+    const auto fail = [&](const std::string& text) {
+        const LogIndex index = send({.payload = Bytes(text.begin(), text.end()), .targets = {gate}});
+        mesh.call(gate, [&](Node& unit, Instant now) { unit.report_outcome(now, index, Outcome::failed); });
+        return index;
+    };
+    const LogIndex refused = fail("open");
+    for (std::size_t count = 1; count <= 50; ++count) {
+        fail("sign " + std::string(count, 'x'));
+        fail(R"({"topic": "lamp", "percent": )" + std::to_string(count) + "}");
+    }
+    cut_power_and_lose_gate();
+    install_new_gate();
+    EXPECT_TRUE(knows(failed_before, refused));
+}
+
+TEST_F(OwnCommandsStory, OpenBugAlsoIfItsConsoleThenStaysOff) {
+    const LogIndex failed = fail_at_gate();
+    cut_power_and_lose_gate();
+    mesh.crash(node(1));
+    install_new_gate();
+    expect_open_bug([&] { EXPECT_TRUE(knows(failed_before, failed)); });
 }
 
 TEST_F(OwnCommandsStory, AConsoleThatWasOffLearnsOfHundredsOfFailuresAndOfTheDoneBeforeThem) {

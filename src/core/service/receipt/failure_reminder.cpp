@@ -1,13 +1,25 @@
 #include "core/service/receipt/failure_reminder.h"
 
+#include <ranges>
 #include <set>
 
 namespace emberline {
 
 namespace {
 constexpr unsigned looks_between = 10;
-constexpr std::size_t failures_of_a_target_max =
-    8;  // its newest that differ, since it may have several topics
+constexpr std::size_t failures_of_a_sort_max = 8;  // the newest that differ, at one target
+
+// A console knows no topics. Commands of two differ in their first word, or as JSON in more than a number.
+Bytes sort_of(Bytes payload) {
+    const auto is_blank = [](std::uint8_t letter) { return letter <= ' '; };
+    payload.erase(payload.begin(), std::ranges::find_if_not(payload, is_blank));
+    if (!payload.empty() && payload.front() == '{') {
+        std::erase_if(payload, [](std::uint8_t letter) { return letter >= '0' && letter <= '9'; });
+    } else {
+        payload.erase(std::ranges::find_if(payload, is_blank), payload.end());
+    }
+    return payload;
+}
 }  // namespace
 
 void FailureReminder::look() {
@@ -33,26 +45,44 @@ ReceiptRequest FailureReminder::with_reminders(ReceiptRequest request) const {
     return request;
 }
 
+// The newest of each sort come first, so that no burst for one topic or target crowds out another's.
 ReceiptRequest FailureReminder::forgotten() const {
-    const auto& commands = book_.by_sequence();
-    ReceiptRequest failures;
-    std::map<NodeId, std::set<Bytes>> newer;
-    for (auto booked = commands.rbegin(); booked != commands.rend() && failures.size() < request_receipts_max;
-         ++booked) {
-        const CommandUpdate& progress = booked->second.progress;
+    struct Target {
+        std::optional<ReceiptSheet> sheet;
+        std::map<Bytes, std::set<Bytes>> newer;  // payloads, by their sort
+    };
+    std::map<NodeId, Target> targets;
+    std::multimap<std::pair<std::size_t, std::size_t>, OpenReceipt> ranked;
+    for (const auto& [sequence, booked] : std::views::reverse(book_.by_sequence())) {
+        const CommandUpdate& progress = booked.progress;
+        const Bytes& payload = booked.submission.payload;
+        std::optional<Bytes> sort;
         for (const Receipt& receipt : progress.receipts) {
             if (receipt.state != ReceiptState::failed || !progress.index ||
                 !book_.has_checked_index(progress.ticket)) {
                 continue;
             }
-            std::set<Bytes>& payloads = newer[receipt.target];
-            if (payloads.size() < failures_of_a_target_max &&
-                payloads.insert(booked->second.submission.payload).second &&
-                receipt_for(board_.sheet_of(receipt.target).value_or(ReceiptSheet{}), *progress.index) !=
-                    ReceiptState::failed) {
-                failures.push_back({.target = receipt.target, .index = *progress.index, .failed = true});
+            auto& [sheet, newer] = targets[receipt.target];
+            if (newer.size() >= request_receipts_max) {
+                continue;
+            }
+            if (!sort) {
+                sort = sort_of(payload);
+            }
+            if (!sheet) {
+                sheet = board_.sheet_of(receipt.target).value_or(ReceiptSheet{});
+            }
+            if (std::set<Bytes>& payloads = newer[*sort];
+                payloads.size() < failures_of_a_sort_max && payloads.insert(payload).second &&
+                receipt_for(*sheet, *progress.index) != ReceiptState::failed) {
+                ranked.insert({{payloads.size(), newer.size()},
+                               {.target = receipt.target, .index = *progress.index, .failed = true}});
             }
         }
+    }
+    ReceiptRequest failures;
+    for (const auto& [rank, failure] : ranked) {
+        failures.push_back(failure);
     }
     return failures;
 }
