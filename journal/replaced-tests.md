@@ -270,5 +270,5 @@ Each was read by someone who had not written it.
 | the soak accepts lone countermands, more lists of keys, and an urgent command's `waited_s` | the manual allowed each, but **all three are wider than it, and not yet narrowed.** The suite judges its seeds by nine rules, and not by all |
 | a late founder does not count as running | **the excuse is not sound:** the promise allowed that loss before. Its cure is a smaller quorum |
 | the search's check of a stray that rejoins | it was weaker, and now checks the stray's past |
-| `ActModel` lets a swapped siren skip an earlier "stop" | **weaker.** That case is an expected failure |
+| `ActModel` lets a swapped siren skip an earlier "stop" | restored. `Event.ThatIsSafeHappensOnceThoughItsUnitIsSwapped` had asserted that bug, and now has a safe "sound" |
 | `install` after a moved folder; a mended folder's export; `FormerHolderStory.NorDoTheTwo…`; four `SeatStory` tests; `Retry.AFalseFirstTry…` | they had asserted the bugs |

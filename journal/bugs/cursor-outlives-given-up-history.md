@@ -20,7 +20,6 @@ A saved cursor with no hash counts as given up if it is past the end (for the br
 
 **Cost.** One entry read for each request, unless the cursor is at the tip; an open page makes one more request in each poll. A reader waits while the entry of its cursor is damaged. A gate that finds no earlier cursor may repeat an old "close". The released gate cannot read the new state file.
 
-**Open, and no fix is possible.** A program that gives only `mesh` and `from` sends the very bytes that a reader of the surviving history sends. Refusing a `from` past the end would break the released promise that it "may be yet to come", and would help only until the log had grown. A new mesh id at each `go-on` would stop every sound reader.
-The same holds for a cursor with no hash that is first opened after the new log has passed it. The remedy in recovery.md therefore has such cursors removed.
+**A bare index** was first thought past fixing: a program that gives only `mesh` and `from` sends the very bytes that a reader of the surviving history sends. The node now refuses it to both, as `ambiguous_index`, if the two histories may differ there.
 
-**Tests.** `tests/e2e/test_cursors.py`. Its last is expected to fail, and shows what is open.
+**Tests.** `tests/e2e/test_cursors.py`.

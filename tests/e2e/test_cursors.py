@@ -192,6 +192,19 @@ def test_a_gate_obeys_the_close_that_it_missed_and_the_next_commands(
     assert gate.moves() == ["open", "close", "open"]
 
 
+def test_a_gate_tries_a_failed_close_again_that_a_given_up_open_had_followed(split: Split, repository: Path) -> None:
+    gate = Gate(split.mesh, repository / "examples/gate/gate.py")
+    split.mesh.send_until_live_at(split.unit)
+    gate.start(actuator='echo "$0" >> moves; grep -q open moves')
+    closing = split.console.send(b"close", targets=split.unit.id)
+    eventually(lambda: split.console.command(closing)["receipts"][0]["state"] == "failed")
+    split.part("open")
+    eventually(lambda: gate.moves() == ["close", "open"])
+    split.go_on()
+    split.empty_unit()
+    eventually(lambda: gate.moves() == ["close", "open", "close"])
+
+
 def test_a_gate_pays_no_report_of_the_old_history_on_the_new(split: Split, repository: Path) -> None:
     gate = Gate(split.mesh, repository / "examples/gate/gate.py")
     gate.start()

@@ -249,11 +249,21 @@ InboxReading Actuator::read_on(const Inbox& inbox) {
     while (!(reading = inbox.read_after(cursor_))) {
         if (!std::exchange(state_.has_gone_back, true)) {
             around_.note("the node no longer has the log that it gave; going back in it");
+            retry_failed_safe_move();
         }
         std::erase(state_.cursors, cursor_);
         cursor_ = state_.cursors.empty() ? "" : state_.cursors.back();
     }
     return std::move(*reading);
+}
+
+// As a boot does. The log's last position may now be an earlier safe one, which this move stands in for.
+void Actuator::retry_failed_safe_move() {
+    for (Pending& command : state_.commands) {
+        if (command.is_safe && command.moved_in && state_.position == unknown_position) {
+            command.moved_in = "another history";
+        }
+    }
 }
 
 void Actuator::read_again(const Inbox& inbox, const InboxReading& reading) {
@@ -420,6 +430,14 @@ void Actuator::note_situation(const NodeView& view, const InboxReading& reading,
     now.off_roster = reading.off_roster;
 }
 
+bool Actuator::may_have_happened(const Pending& event, bool was_found) const {
+    // A "stop" begins nothing, so a new unit runs it whatever the old one did.
+    const bool only_stops = is_safe(event) && event.request.action == "stop";
+    const bool lacks_record = state_.was_lost || (is_new_ && event.seen.before_installation && !only_stops);
+    return event.cursor == interrupted_ || (event.seen.is_surely_before_installation && !is_safe(event)) ||
+           (lacks_record && was_found);
+}
+
 void Actuator::take_in(std::vector<Pending> commands) {
     const auto is_reported = [](const Pending& command) { return command.seen.reported.has_value(); };
     state_.was_lost |= is_new_ && std::ranges::any_of(commands, is_reported);
@@ -434,11 +452,7 @@ void Actuator::take_in(std::vector<Pending> commands) {
         }
         // What it did in a history that is given up may have been later than any of these.
         command.may_be_outdated = state_.has_gone_back;
-        const bool lacks_record = state_.was_lost || (is_new_ && command.seen.before_installation);
-        command.may_have_happened =
-            state_.topic.once && (command.cursor == interrupted_ ||
-                                  (command.seen.is_surely_before_installation && !is_safe(command)) ||
-                                  (lacks_record && was_found(command)));
+        command.may_have_happened = state_.topic.once && may_have_happened(command, was_found(command));
         put_unreadable_before(command.index, state_.commands);
         state_.commands.push_back(std::move(command));
     }
@@ -501,16 +515,15 @@ std::optional<Pending> Actuator::settle() {
     for (auto fate = fates.begin(); Pending & command : state_.commands) {
         const auto& [kind, reason, is_overtaken] = *fate++;
         if (kind == Fate::Kind::failed) {
-            record(command, reason);
+            record(command, reason, is_overtaken);
             if (command.seen.precedes_skipped) {  // its node takes no report on it
                 around_.raise_event(fmt::format("dropped command {}", command.index));
             }
-            if (is_overtaken) {
-                state_.overtaken.push_back(command.cursor);
-                keep_last(state_.overtaken, outcomes_max);
-            }
-            // A unit that this one replaces may have carried out those from before its installation.
-            if (!command.seen.before_installation && !command.seen.reported) {
+            // A unit that this one replaces may have carried out those from before its installation. Only
+            // the sender of a last safe event is told of that doubt.
+            const bool is_last_safe_event = command.is_safe && command.may_have_happened &&
+                                            fate == fates.end() && !command.seen.is_inherited;
+            if ((!command.seen.before_installation || is_last_safe_event) && !command.seen.reported) {
                 reports.push_back({command.cursor, false, reason});
             }
         }
@@ -582,7 +595,7 @@ bool Actuator::try_move(const Pending& command) {
 }
 
 void Actuator::move(const Pending& command) {
-    around_.note(command.moved_in ? "after a boot: " + command.request.action
+    around_.note(command.moved_in ? "once more: " + command.request.action
                                   : fmt::format("entry {}: {}", command.index, command.payload));
     const NodeId unit = state_.unit;
     const auto is_it = [&](const Pending& one) { return one.cursor == command.cursor; };
@@ -602,7 +615,7 @@ void Actuator::move(const Pending& command) {
     if (!failure.empty() && !command.is_safe) {
         std::erase_if(state_.commands, is_it);  // no boot tries it again
     }
-    record(command, failure);
+    record(command, failure, command.is_safe);
     if (!command.moved_in && !command.seen.reported) {
         owe(state_, {{command.cursor, failure.empty(), failure, command.partners}});
     }
@@ -630,13 +643,17 @@ bool Actuator::must_stop(const Pending& running) {
     return false;
 }
 
-void Actuator::record(const Pending& command, const std::string& failure) {
+void Actuator::record(const Pending& command, const std::string& failure, bool may_count_again) {
     if (!failure.empty()) {
         around_.note(fmt::format("entry {}: {}", command.index, failure));
     }
     if (!command.moved_in) {
         state_.outcomes.emplace_back(command.cursor, failure.empty());
         keep_last(state_.outcomes, outcomes_max);
+        if (may_count_again && !failure.empty()) {
+            state_.overtaken.push_back(command.cursor);
+            keep_last(state_.overtaken, outcomes_max);
+        }
     }
 }
 

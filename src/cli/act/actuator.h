@@ -39,6 +39,7 @@ private:
     void look();
     void serve(NodeId unit);
     [[nodiscard]] InboxReading read_on(const Inbox& inbox);
+    void retry_failed_safe_move();
     void read_again(const Inbox& inbox, const InboxReading& reading);
     // False if it no longer counts.
     [[nodiscard]] bool read_again(const Inbox& inbox, const InboxReading& reading, Pending& command);
@@ -47,6 +48,7 @@ private:
     // Newest first, back to the last safe one that has not failed.
     [[nodiscard]] std::vector<Pending> to_judge_again(std::vector<Pending> passed) const;
     void renew(Pending& command, Pending again) const;
+    [[nodiscard]] bool may_have_happened(const Pending& event, bool was_found) const;
     void take_in(std::vector<Pending> commands);
     void note_situation(const NodeView& view, const InboxReading& reading, double began_s);
     void note_times(Pending& command) const;
@@ -58,7 +60,7 @@ private:
     [[nodiscard]] bool try_move(const Pending& command);
     void move(const Pending& command);
     [[nodiscard]] bool must_stop(const Pending& running);
-    void record(const Pending& command, const std::string& failure);
+    void record(const Pending& command, const std::string& failure, bool may_count_again = false);
     bool save();
     [[nodiscard]] bool is_safe(const Pending& command) const;
     [[nodiscard]] std::vector<OtherTopic> other_topics() const;

@@ -174,15 +174,46 @@ bool may_be_name(std::string_view words, const Topic& topic, const std::vector<s
     return true;
 }
 
+// As "7", "dam-3", "gate3" and "north-gate" do, and "co2" does not.
+bool looks_like_unit(std::string_view words, const Topic& topic, const std::vector<std::string>& unit_names) {
+    const auto stem_of = [](std::string_view name) {
+        return boost::trim_right_copy_if(plain_name(name), boost::is_any_of("0123456789-"));
+    };
+    const std::string name = plain_name(words.substr(words.find_last_of(blanks) + 1));
+    const std::string letters = boost::trim_right_copy_if(name, boost::is_any_of("0123456789."));
+    if (letters.ends_with("-" + topic.name)) {
+        return true;
+    }
+    return letters != name &&
+           (letters.empty() || std::ispunct(static_cast<unsigned char>(letters.back())) != 0 ||
+            letters.ends_with(topic.name) || std::ranges::count(unit_names, letters, stem_of) > 0);
+}
+
+// In figures, or in words as "ten" and "twenty-five" are.
+bool looks_like_time(std::string_view text) {
+    constexpr std::string_view of_times =
+        " zero one two three four five six seven eight nine ten eleven twelve thirteen fourteen fifteen "
+        "sixteen seventeen eighteen nineteen twenty thirty forty fifty sixty seventy eighty ninety hundred "
+        "thousand second seconds minute minutes hour hours ";
+    if (starts_with_number(text)) {
+        return true;
+    }
+    std::vector<std::string> words;
+    boost::split(words, plain_name(text.substr(0, text.find_first_of(word_ends))), boost::is_any_of("-"));
+    return std::ranges::all_of(words, [&](const std::string& word) {
+        return of_times.find(" " + word + " ") != std::string_view::npos;
+    });
+}
+
 // Whether the words after an unsafe position are meant as start times, even if they are mistyped.
 // With no list of actions, a pair such as "ramp=5" is the program's own.
 bool means_schedule(std::string_view text, const Topic& topic, const std::vector<std::string>& unit_names) {
     while (text.find('=') != std::string_view::npos) {
         const std::string_view before = trimmed(take(text, text.find('=')));
         take(text, text.find_first_not_of(blanks, 1));
-        const bool may_be_unit = !before.empty() && starts_with_digit(before.substr(before.size() - 1));
         if (before.ends_with(any_unit) || ends_in_name(before, unit_names) ||
-            (!topic.actions.empty() && (may_be_unit || starts_with_number(text)))) {
+            (!topic.actions.empty() &&
+             (looks_like_unit(before, topic, unit_names) || looks_like_time(text)))) {
             return true;
         }
     }

@@ -31,7 +31,7 @@ struct TopicState {
     // position with its power, so each boot repeats the one in force.
     std::vector<Pending> commands;
     std::vector<std::pair<std::string, bool>> outcomes;  // the latest cursors, and whether each was done
-    std::vector<std::string> overtaken;                  // those of them that failed only for a later command
+    std::vector<std::string> overtaken;                  // failed only for a later command, or in a safe move
     std::vector<Report> owed;                            // oldest first
     std::string position = unknown_position;
     std::string timely;  // from 3.0.0: the cursor of a command that came before its expiry, and may be unread

@@ -41,6 +41,45 @@ TEST(LostHistory, AndAStaleOneDoesNot) {
     EXPECT_EQ(gate.moves, (Words{"open", "close"}));
 }
 
+TEST(LostHistory, ACloseWhoseProgramFailedIsTriedOnceMore) {
+    // The commands, of which the last "close" fails, and how many the log keeps.
+    for (const auto& [texts, kept] : {std::pair{Words{"close", "open"}, 1U},
+                                      {Words{"close", "open", "close", "open"}, 3U},
+                                      {Words{"close", "close", "open"}, 2U},
+                                      {Words{"close", "open", "close"}, 1U},
+                                      {Words{"open", "close", "gate shut"}, 2U}}) {
+        for (const std::string failure : {"", "stuck"}) {
+            UnitRig gate;
+            for (auto text = texts.begin(); text != texts.end(); ++text) {
+                const bool fails = *text == "close" && std::count(text, texts.end(), "close") == 1;
+                gate.program_failure = fails ? "stuck" : "";
+                gate.add(*text);
+                gate.step();
+            }
+            gate.program_failure = failure;
+            gate.log.resize(kept);
+            gate.moves.clear();
+            gate.restart();
+            gate.step_at({10, 20, 50, 100});
+            EXPECT_EQ(gate.moves, Words{"close"}) << testing::PrintToString(texts);
+            EXPECT_EQ(gate.state, failure.empty() ? "close" : "unknown");
+        }
+    }
+}
+
+TEST(LostHistory, ButNotIfTheNewHistoryHasALaterOpen) {
+    UnitRig gate;
+    gate.program_failure = "stuck";
+    gate.add("close");
+    gate.step();
+    gate.program_failure.clear();
+    gate.log.clear();
+    gate.history = "b";
+    gate.add("open");
+    gate.step_at({10, 20, 50, 100});
+    EXPECT_EQ(gate.moves, (Words{"close", "open"}));
+}
+
 TEST(LostHistory, ReplaysNoCloseWhoseOutcomeIsForgotten) {
     UnitRig gate;
     for (int count = 0; count < 270; ++count) {

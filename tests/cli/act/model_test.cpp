@@ -159,7 +159,7 @@ private:
             position_ = 0;
             for (Given& one : log_) {
                 const bool is_past = unit_.topic.once && one.stamp_s + one.start_s <= now_s;
-                one.is_refused |= is_past;
+                one.is_refused |= is_past && one.sort != Sort::safe;
                 one.is_done = false;
                 one.sort = one.came_in_time ? Sort::doubtful : one.sort;
                 one.is_refused |= one.came_in_time;

@@ -14,14 +14,6 @@ TEST(ActOpenBug, ASkippedOpenCallsATimedCloseOffThoughNoConsoleAsksForItsReceipt
     expect_open_bug([&] { EXPECT_EQ(gate.moves, Words{}); });
 }
 
-TEST(ActOpenBug, ASwappedSirenAnswersAStopThatTheOldOneNeverGot) {
-    UnitRig siren{siren_topic()};
-    siren.add("stop");
-    siren.swap();
-    siren.step_at({0, 10, 30});
-    expect_open_bug([&] { EXPECT_EQ(siren.reports.size(), 1U); });
-}
-
 TEST(ActOpenBug, AZonesCloseIsTakenUpInASuccessorThatWasMadeFromARelay) {
     UnitRig gate;
     gate.add("close",
@@ -32,9 +24,9 @@ TEST(ActOpenBug, AZonesCloseIsTakenUpInASuccessorThatWasMadeFromARelay) {
     expect_open_bug([&] { EXPECT_EQ(gate.moves, Words{"close"}); });
 }
 
-TEST(ActOpenBug, AMistypedTimeOpensNoOtherGateThoughItsNameEndsInALetter) {
+TEST(ActOpenBug, AWordForATimeOpensNoOtherGateThoughItsNameIsAnyWord) {
     UnitRig gate;
-    gate.add("open north-gate=ten");
+    gate.add("open canyon=soon");
     gate.step();
     expect_open_bug([&] { EXPECT_EQ(gate.moves, Words{}); });
 }

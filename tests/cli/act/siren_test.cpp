@@ -169,12 +169,35 @@ TEST(Event, ThatIsSafeHappensThoughItsNodeWasEmptiedAfterItWasSent) {
 }
 
 TEST(Event, ThatIsSafeHappensOnceThoughItsUnitIsSwapped) {
-    UnitRig siren{siren_topic()};
-    siren.add("stop");
+    Topic topic = siren_topic();
+    topic.safe = "sound";
+    UnitRig siren{topic};
+    siren.add("sound");
     siren.step();
     siren.swap();
     siren.step_at({1, 10, 30});
-    EXPECT_EQ(siren.moves, Words{"stop"});
+    EXPECT_EQ(siren.moves, Words{"sound"});
+}
+
+TEST(Event, ThatIsSafeAndMayHaveHappenedAtTheOldUnitIsAnsweredSo) {
+    Topic topic = siren_topic();
+    topic.safe = "sound";
+    UnitRig siren{topic};
+    siren.add("sound");
+    siren.add("sound");
+    siren.swap();
+    siren.step_at({1, 10, 30});
+    EXPECT_EQ(std::pair(siren.moves, siren.reports), std::pair(Words{}, Words{"2 interrupted"}));
+}
+
+TEST_F(Siren, ThatIsSwappedRunsAndAnswersAStopThatTheOldOneNeverGot) {
+    add("sound");
+    add("stop");
+    swap();
+    step_at({0, 10, 30});
+    reboot();
+    step_at({31, 40, 60});
+    EXPECT_EQ(std::pair(moves, reports), std::pair(Words{"stop"}, Words{"2 done"}));
 }
 
 }  // namespace

@@ -148,10 +148,24 @@ TEST(Gate, DoesNotTakeTheOthersTimeIfWordsMayHideItsOwn) {
 }
 
 TEST(Gate, DoesNotOpenAtOnceForAMistypedTimeOfAnother) {
-    UnitRig gate;
-    gate.add("open gate-3=ten");
-    gate.step();
-    EXPECT_EQ(gate.reports, Words{"1 no time for this unit"});
+    for (const std::string pair :
+         {"gate-3=ten", "north-gate=ten", "Canyon=Twenty-five", "canyon=1O", "north-gate=soon", "dam-3=soon",
+          "Dam 3=soon", "3=soon", "gate3=soon", "ridge3=soon", "reason=fire canyon=ten"}) {
+        UnitRig gate;
+        gate.add("open " + pair);
+        gate.step();
+        EXPECT_EQ(gate.reports, Words{"1 no time for this unit"}) << pair;
+    }
+}
+
+TEST(Gate, OpensAtOnceForAPairThatHasNeitherAUnitNorATime) {
+    for (const std::string pair : {"co2=high", "pm2.5=low", "reason=fire pm10=high", "by=tenant",
+                                   "for=engine7", "mode=one-way", "by=Ann gate=north"}) {
+        UnitRig gate;
+        gate.add("open " + pair);
+        gate.step();
+        EXPECT_EQ(gate.reports, Words{"1 done"}) << pair;
+    }
 }
 
 TEST(Gate, ATimedCloseWaitsHoweverAnothersNameIsSpelledButNotBehindASentence) {
