@@ -57,6 +57,24 @@ def test_a_stall_on_the_way_to_the_console_counts_as_a_wait(lone_console, broker
         assert await_answer(client, "open")["state"] in ("expired", "unsent", "in_doubt")
 
 
+class AlwaysSlow(Proxy):
+    def join(self, near: socket.socket) -> None:
+        time.sleep(3)
+        super().join(near)
+
+
+def test_so_does_a_delay_that_every_request_has(lone_console, broker, tmp_path):  # noqa: F811
+    client = broker.client()
+    (tmp_path / "token").write_text(lone_console.token)
+    with AlwaysSlow(lone_console.address) as proxy:
+        next_session(lone_console.mesh.spawn("bridge", broker.address, "--commands", "--cursor", "cursor.json",
+                                             "--url", f"http://{proxy.address}", "--token-file", "token", "--json"))
+        client.publish(COMMANDS, order("open", targets=[1], expiry_s=2.9, **dated(client)))
+        assert await_answer(client, "open")["state"] in ("expired", "unsent", "in_doubt")
+        client.publish(COMMANDS, order("lasting", targets=[1], expiry_s=3600, **dated(client)))
+        await_answer(client, "lasting", state="accepted")
+
+
 @pytest.mark.parametrize("is_killed", [False, True])
 def test_a_refusal_outlasts_the_connection_that_was_to_carry_it(lone_console, broker, is_killed):  # noqa: F811
     client, cut = broker.client(), threading.Event()

@@ -30,6 +30,10 @@ def answer_on(raw):
         return stream.read()
 
 
+def test_a_blank_value_makes_no_command_urgent(lone_console):
+    assert lone_console.submit("open", urgent="").refusal == (400, "invalid")
+
+
 def test_a_compressed_command_is_refused_and_not_sent(lone_console):
     packed = gzip.compress(b"close gate 7")
     chunks = b"%x\r\n%s\r\n0\r\n\r\n" % (len(packed), packed)

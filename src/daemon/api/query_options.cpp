@@ -10,7 +10,8 @@
 
 namespace emberline {
 
-QueryOptions::QueryOptions(const HttpRequest& request, std::initializer_list<std::string_view> known) {
+QueryOptions::QueryOptions(const HttpRequest& request, std::initializer_list<std::string_view> known)
+    : blank_(request.method == "GET" ? std::set<std::string>{} : request.blank_options) {
     for (const auto& [name, value] : request.query) {
         if (std::ranges::find(known, name) == known.end()) {
             throw InputError(
@@ -37,7 +38,7 @@ bool QueryOptions::flag(const std::string& name) const {
     if (value == "false" || value == "0") {
         return false;
     }
-    if (value != "true" && value != "1" && !value.empty()) {
+    if (value != "true" && value != "1" && (!value.empty() || blank_.contains(name))) {
         fail(name, "true or false");
     }
     return true;

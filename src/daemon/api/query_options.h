@@ -28,6 +28,7 @@ private:
     [[noreturn]] void fail(const std::string& name, std::string_view wanted) const;
 
     std::map<std::string, std::string> values_;
+    std::set<std::string> blank_;  // a script's unset variable must switch on nothing that has an effect
 };
 
 }  // namespace emberline
