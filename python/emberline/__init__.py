@@ -202,7 +202,9 @@ def _is_this_machine(host: str | None) -> bool:
         if host == "localhost" or (address := ipaddress.ip_address(host or "")).is_loopback:
             return True
         with socket.socket(socket.AF_INET6 if address.version == 6 else socket.AF_INET, socket.SOCK_DGRAM) as probe:
-            probe.connect((host, 1))  # which sends nothing
+            if address.version == 4:  # which would send from its first address in that subnet
+                probe.bind((host, 0))
+            probe.connect((host, 1))  # which sends nothing, and fails from another machine's address
             return bool(probe.getsockname()[0] == probe.getpeername()[0])
     except (ValueError, OSError):
         return False

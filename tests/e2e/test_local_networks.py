@@ -1,5 +1,6 @@
 """Clients on a machine that has other networks than loopback."""
 
+import json
 import shutil
 import subprocess
 import sys
@@ -39,6 +40,22 @@ def test_python_uses_the_folder_of_a_node_that_listens_on_a_lan_address(console,
     asked = subprocess.run([*inside, sys.executable, "-Bc", script, console.data],
                            cwd=repository / "python", capture_output=True, text=True)
     assert asked.returncode == 0, asked.stderr
+
+
+def test_the_clients_take_a_second_address_in_a_subnet_for_this_machine(console, inside, repository):  # noqa: F811
+    def is_this_machine(host):
+        script = f"import emberline; print(emberline._is_this_machine({host!r}))"
+        return subprocess.check_output([*inside, sys.executable, "-Bc", script], cwd=repository / "python").strip()
+
+    for words in ("link add lan up type veth peer name far", "address del 192.0.2.22/32 dev lo",
+                  "address add 192.0.2.21/24 dev lan", "address add 192.0.2.22/24 dev lan"):
+        subprocess.run([*inside, "ip", *words.split()], check=True)
+    (console.mesh.folder / "token").write_text(console.token)
+    status = subprocess.run([*inside, console.mesh.program, "status", "--url", f"http://{console.listen}", "--json",
+                             "--token-file", console.mesh.folder / "token"], capture_output=True)
+    assert "delivered" in json.loads(status.stdout)
+    subprocess.run([*inside, "sh", "-c", "echo 1 > /proc/sys/net/ipv4/ip_nonlocal_bind"], check=True)
+    assert (is_this_machine("192.0.2.22"), is_this_machine("192.0.2.23")) == (b"True", b"False")
 
 
 def test_events_for_tak_leave_only_by_the_network_that_was_named(console, inside):  # noqa: F811

@@ -1,6 +1,7 @@
 #include "daemon/http/same_machine.h"
 
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include <boost/asio/ip/tcp.hpp>
 #include <optional>
@@ -19,6 +20,21 @@ std::optional<ip::address> address_of(int socket, decltype(&::getpeername) ask) 
     return unmapped(end.address());
 }
 
+// Towards its second address in a subnet, a machine sends from its first. `ip_nonlocal_bind` lets a socket
+// bind any address, but it can still connect only from the machine's own. That sends nothing.
+bool is_own(const ip::address_v4& address) {
+    const ip::tcp::endpoint from{address, 0};
+    const ip::tcp::endpoint to{address, 1};
+    const int probe = ::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0);
+    if (probe < 0) {
+        return false;
+    }
+    const bool connects = ::bind(probe, from.data(), static_cast<socklen_t>(from.size())) == 0 &&
+                          ::connect(probe, to.data(), static_cast<socklen_t>(to.size())) == 0;
+    ::close(probe);
+    return connects;
+}
+
 }  // namespace
 
 ip::address unmapped(const ip::address& address) {
@@ -32,8 +48,9 @@ Peer locate_peer(int socket) {
     if (!peer) {
         return Peer::gone;
     }
-    return peer->is_loopback() || peer == address_of(socket, ::getsockname) ? Peer::this_machine
-                                                                            : Peer::elsewhere;
+    const bool is_here = peer->is_loopback() || peer == address_of(socket, ::getsockname) ||
+                         (peer->is_v4() && is_own(peer->to_v4()));
+    return is_here ? Peer::this_machine : Peer::elsewhere;
 }
 
 }  // namespace emberline
