@@ -11,7 +11,7 @@
 
 None but the last was built.
 
-**The rule** is in `wanted_commands.h`. A text of several words that begins with no usual action or kind counts as another topic's. That errs towards showing a failure for too long: until the next "open", "close" or single word.
+**The rule** is in `wanted_commands.h`. A text of several words that begins with no usual action or kind counts as another topic's. That errs towards showing a failure for too long: until the next "open", "close", or word that the gate's state gives as its position.
 
 **Cost.** The console reads up to 64 entries for a unit once, and then only new ones. A gate with no position among those 64 reads "wanted unknown".
 

@@ -76,6 +76,22 @@ def test_no_later_command_but_a_position_hides_a_gates_failed_close(site, browse
     await_text(browser, row(2) + " .state", "closed")
 
 
+@pytest.mark.parametrize("unit, failing, other, cure", [(2, "close", "on", "half"), (4, "sound", "light on", "stop"),
+                                                        (4, "sound", "on", "stop")])
+def test_nor_does_a_single_word_and_a_failed_sound_stays_too(site, unit, failing, other, cure):  # noqa: F811
+    def wanted_after(text, outcome, state):
+        command = console.send(text, targets=unit, wait="delivered")
+        report(site[unit], command["index"], outcome, state=state)
+        eventually(lambda: console.command(command)["receipts"][0]["state"] == outcome)
+        eventually(lambda: console.call("GET", "/v1/nodes", target=unit).json["state"] == state)
+        return console.call("GET", "/v1/nodes", target=unit).json["wanted"]["text"]
+
+    console = site[1]
+    assert wanted_after(failing, "failed", "light off") == failing
+    assert wanted_after(other, "done", "light on") == failing
+    assert wanted_after(cure, "done", f"gate {cure}, light on") == cure
+
+
 @pytest.mark.parametrize("site", [TWO_CONSOLES], ids=["two"], indirect=True)
 def test_tak_does_not_vouch_for_a_gate_that_another_console_has_moved(site):  # noqa: F811
     label = labels_in_tak(site[1], "gate-2")

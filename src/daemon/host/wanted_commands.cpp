@@ -24,16 +24,31 @@ bool names_position(const LastCommand& command) {
     return action == "open" || action == "close";
 }
 
-// A gate's own topic may have any name, as in "boom close". Then only its state tells.
-bool is_for_other_topic(const Bytes& payload, bool is_gate, const std::string& state) {
+// As in "half", or "gate half, light on".
+bool is_position_in(const std::vector<std::string>& state, const std::string& word) {
+    const auto gives_it = [&](const std::string& topic, const std::string& position) {
+        return family_of_kind(topic) == Family::barrier && position == word;
+    };
+    return state == std::vector{word} || std::ranges::adjacent_find(state, gives_it) != state.end();
+}
+
+// A gate's own topic may have any name, as in "boom close", and any actions. Then only its state tells.
+bool is_for_other_topic(const Bytes& payload, Family family, const std::string& state) {
     constexpr const char* separators = " \t\r\n:.,;!{}\"";
     const std::vector<std::string> words = words_in(payload, separators);
+    const std::vector<std::string> told = words_in({state.begin(), state.end()}, separators);
     if (!names_other_topic(payload)) {
         const std::string action = action_in(payload);
-        return is_gate && (action == "sound" || (action == "stop" && std::ranges::count(words, Family::alarm,
-                                                                                        family_of_kind) > 0));
+        if (family != Family::barrier) {
+            return family == Family::alarm && family_of_action(action) != Family::alarm;
+        }
+        if (action == "stop") {
+            return std::ranges::count(words, Family::alarm, family_of_kind) > 0;
+        }
+        const bool names_gate = !words.empty() && family_of_kind(words.front()) == Family::barrier;
+        return action == "sound" ||
+               (family_of_action(action) == Family::none && !names_gate && !is_position_in(told, action));
     }
-    const std::vector<std::string> told = words_in({state.begin(), state.end()}, separators);
     return std::ranges::count(told, Family::barrier, family_of_kind) > 0 ||
            std::ranges::none_of(words, [&](const std::string& word) {
                return family_of_action(word) == Family::barrier && std::ranges::count(told, word) > 0;
@@ -100,7 +115,7 @@ std::optional<LastCommand> WantedCommands::read(Node& node, Instant now, NodeId 
     return command;
 }
 
-WantedCommands::Choice WantedCommands::look_back(Node& node, Instant now, NodeId unit, bool is_gate,
+WantedCommands::Choice WantedCommands::look_back(Node& node, Instant now, NodeId unit, Family family,
                                                  const std::string& state, LogIndex through) {
     Memory& memory = memories_[unit];
     if (memory.through.index == 0 || memory.through.index > through ||
@@ -127,9 +142,9 @@ WantedCommands::Choice WantedCommands::look_back(Node& node, Instant now, NodeId
         if (!command || search.has_doubt_within(looked_back_max)) {
             return {.has_gap = true};
         }
-        if (is_for(node.roster(), unit, is_gate, *command)) {
+        if (is_for(node.roster(), unit, family == Family::barrier, *command)) {
             choice.newest = std::max(choice.newest, index);
-            if (!is_for_other_topic(command->entry.payload, is_gate, state)) {
+            if (!is_for_other_topic(command->entry.payload, family, state)) {
                 choice.usual = index;
                 break;
             }
@@ -150,12 +165,14 @@ WantedCommands::Wanted WantedCommands::find(Node& node, Instant now, NodeId unit
     }
     const LastCommand& last = *status.last_command;
     const std::string& state = status.state.text;
-    const bool is_gate = family_of_kind(node.roster().label_at(unit, end_of_log).kind) == Family::barrier ||
-                         state == "open" || state.starts_with("close");
+    const Family family = state == "open" || state.starts_with("close")
+                              ? Family::barrier
+                              : family_of_kind(node.roster().label_at(unit, end_of_log).kind);
+    const bool is_gate = family == Family::barrier;
     const bool takes_last = is_for(node.roster(), unit, is_gate, last);
-    const bool is_plain = takes_last && !is_for_other_topic(last.entry.payload, is_gate, state);
+    const bool is_plain = takes_last && !is_for_other_topic(last.entry.payload, family, state);
     const Choice earlier =
-        is_plain ? Choice{} : look_back(node, now, unit, is_gate, state, last.entry.index - 1);
+        is_plain ? Choice{} : look_back(node, now, unit, family, state, last.entry.index - 1);
 
     auto& outcomes = memories_[unit].outcomes;
     std::erase_if(outcomes, [&](const auto& each) {
@@ -175,6 +192,10 @@ WantedCommands::Wanted WantedCommands::find(Node& node, Instant now, NodeId unit
         const bool needs_heed =
             usual->receipt != ReceiptState::done && usual->receipt != ReceiptState::unknown;
         return {has_news && !needs_heed ? std::move(newest) : std::move(usual)};
+    }
+    if (usual && usual->receipt == ReceiptState::failed &&
+        (family == Family::alarm || action_in(usual->entry.payload) == "sound")) {
+        return {std::move(usual)};
     }
     if (!usual && (earlier.usual > 0 || earlier.has_gap) && !has_news && (is_gate || !newest)) {
         return {.is_known = false};

@@ -4,13 +4,15 @@
 #include <set>
 
 #include "core/node.h"
+#include "daemon/host/command_words.h"
 
 namespace emberline {
 
 // Finds the command by which a crew should judge each unit. journal/wanted-command.md has the rule's reasons.
 //
 // That is its last, leaving out those that nobody acts on, and a zone's that are for other kinds. But one for
-// another topic, such as "light on", hides an "open" or a "close" only while that is done, and it is not.
+// another topic, such as "light on", hides an "open" or a "close" only while that is done, and it is not. Nor
+// does it hide a "sound", or a siren's "stop", that has failed.
 class WantedCommands {
 public:
     struct Wanted {
@@ -40,7 +42,7 @@ private:
 
     [[nodiscard]] bool is_for(const RosterLog& roster, NodeId unit, bool is_gate, const LastCommand& command);
     [[nodiscard]] const std::set<NodeId>& bystanders_of(const RosterLog& roster, const Entry& entry);
-    [[nodiscard]] Choice look_back(Node& node, Instant now, NodeId unit, bool is_gate,
+    [[nodiscard]] Choice look_back(Node& node, Instant now, NodeId unit, Family family,
                                    const std::string& state, LogIndex through);
     [[nodiscard]] std::optional<LastCommand> read(Node& node, Instant now, NodeId unit, LogIndex index);
 
