@@ -52,13 +52,17 @@ std::optional<PauseReport> find_own_fault(const NodeFacts& facts) {
     return std::nullopt;
 }
 
+bool is_whole_mesh(NodeId self, const OrderStatus& order) {
+    return order.voters == std::vector{self} && order.sources.size() <= 1;
+}
+
 bool lacks_recent_evidence(const NodeFacts& facts) {
     return facts.now - facts.health.evidence.value_or(facts.troubles.booted) > evidence_age_max;
 }
 
 std::optional<PauseReport> find_cut(const NodeFacts& facts) {
-    if (facts.order.voters == std::vector{facts.config.id} && facts.order.sources.size() <= 1) {
-        return std::nullopt;  // it is the whole mesh
+    if (is_whole_mesh(facts.config.id, facts.order)) {
+        return std::nullopt;
     }
     const auto cut = [](std::string reason, Duration lasted) {
         return PauseReport{PauseCause::cut_off, std::move(reason), {}, lasted};
@@ -212,6 +216,12 @@ std::string summarise(const NodeStatus& status) {
 }
 
 }  // namespace
+
+bool is_in_touch(Instant now, NodeId self, const OrderStatus& order, const HealthReport& health) {
+    return is_whole_mesh(self, order) ||
+           (health.caught_up && health.contact == Contact::Finding::good && order.pause == Pause::none &&
+            health.evidence >= now - evidence_age_max);
+}
 
 void describe_node(const NodeFacts& facts, NodeStatus& status) {
     const Log& log = facts.log;

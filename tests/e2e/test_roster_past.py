@@ -7,7 +7,8 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from live_mesh import LiveMesh, eventually, private_address
+from live_mesh import SPEED, LiveMesh, LiveNode, eventually, private_address
+from small_cluster import rows_of
 from test_roster_changes import MACED, PENDING, Cli, Field, reached
 
 KEY = "9f1c2d3e-aaaa-4bbb-8ccc-000000000001"
@@ -74,6 +75,29 @@ def test_exports_and_events_keep_the_names_and_places_of_their_time(field: Field
     [point] = [one for one in json.loads((folder / "log.geojson").read_text())["features"] if one["geometry"]]
     assert point["properties"]["target_name"] == "east-gate"
     assert point["geometry"]["coordinates"] == pytest.approx([7.12, 45.12345])
+
+
+def test_a_console_that_has_missed_an_exchange_of_names_lends_its_event_no_old_one(field: Field) -> None:
+    def names_at(console: LiveNode) -> list[str]:
+        return [event["name"] for event in console.call("GET", "/v1/events").lines]
+
+    field.truck.stop()
+    field.rows |= {1: "console,truck,", 2: "console,base,"}
+    index = field.change("--rename")["index"]
+    eventually(lambda: field.base.log(1, index)[0]["age_min_s"] > 3 * SPEED)  # the timeline has whole seconds
+    shared, field.mesh.medium_address = field.mesh.medium_address, "127.0.0.1:0"
+    field.mesh.start_medium(speed=1)  # out of reach, where an age in the node's time is true
+    field.truck.start()
+    field.mesh.medium_address = shared
+    field.truck.call("POST", "/v1/events", "fire")
+    eventually(lambda: b'"fire"' in field.truck.call("GET", "/v1/notes").body)
+    field.truck.stop()
+    field.truck.start()
+    assert eventually(lambda: names_at(field.base)) == ["base"]
+    eventually(lambda: field.truck.status()["caught_up"])
+    assert names_at(field.truck) == ["base"]
+    field.cli("timeline", field.truck.data, field.base.data, "--out", "all.csv")
+    assert [row["targets"] for row in rows_of(field.mesh.folder / "all.csv") if row["kind"] == "event"] == ["base"]
 
 
 def test_a_restored_register_puts_a_unit_in_its_zone_that_only_a_bundle_has_listed(field: Field) -> None:

@@ -158,6 +158,23 @@ TEST(EventStory, AConsoleThatHearsItLateGivesItTheSamePlaceInTheLog) {
     mesh.call(node(2), [&](Node& at, Instant now) { EXPECT_EQ(at.events(now).at(0).heard_before, next); });
 }
 
+TEST(EventStory, AConsoleThatIsCutOffGivesItNoPlaceBeforeWhatItHasMissed) {
+    Mesh mesh{field(yard_of(9), 2)};
+    warm_up(mesh);
+    mesh.cut(FaultKind::partition, nodes(2, 3));
+    mesh.run_for(30s);
+    mesh.submit(node(1), "missed");
+    mesh.run_for(30s);
+    ASSERT_EQ(mesh.delivered_count(node(1)), 1U);
+    raise_at(mesh, node(3), "FIRE");
+    ASSERT_TRUE(hears_within(mesh, node(2), 1, 30s));
+    mesh.heal();
+    mesh.run_for(2min);
+    for (const NodeId console : nodes(1, 2)) {
+        mesh.call(console, [](Node& at, Instant now) { EXPECT_EQ(at.events(now).at(0).heard_before, 2U); });
+    }
+}
+
 TEST(EventStory, AConsoleThatSleptTellsItAgain) {
     for (const Duration sleep : {60s, 122s, 600s}) {
         Mesh mesh{field(yard_of(7), 2)};

@@ -284,6 +284,17 @@ std::optional<TimelineRow> TimelineMerge::row_of(const LogLine& line, const Sour
     return row;
 }
 
+// An event's console may have lacked a change of its unit's name that the timeline has before it.
+TimelineRow TimelineMerge::named_before(LogIndex index, TimelineRow note) const {
+    const auto name_at = [&](LogIndex at) {
+        return printable(sources_.front().head().former_names.at(note.unit, at, units_).name);
+    };
+    if (note.unit != no_node && note.after + 1 < index && name_at(note.after + 1) != name_at(index)) {
+        note.targets = name_at(index);
+    }
+    return note;
+}
+
 std::vector<std::string> TimelineMerge::run(const RowHandler& on_row) try {
     auto note = notes_.begin();
     for (Sources here = at_next_index(); !here.empty(); here = at_next_index()) {
@@ -297,13 +308,14 @@ std::vector<std::string> TimelineMerge::run(const RowHandler& on_row) try {
             follow_time(line);
             if (const std::optional<TimelineRow> row = row_of(line, agreeing, is_forked)) {
                 for (; note != notes_.end() && goes_before(*note, *row); ++note) {
-                    on_row(*note, agreeing.front()->progress());
+                    on_row(named_before(row->index, *note), agreeing.front()->progress());
                 }
                 on_row(*row, agreeing.front()->progress());
             }
         }
     }
-    std::for_each(note, notes_.end(), [&](const TimelineRow& row) { on_row(row, 1); });
+    std::for_each(note, notes_.end(),
+                  [&](const TimelineRow& row) { on_row(named_before(last_index_ + 1, row), 1); });
     return gaps();
 } catch (const nlohmann::json::exception& error) {
     throw InputError(

@@ -33,6 +33,7 @@ private:
     void note_sender(const LogLine& line, const Sources& agreeing);
     [[nodiscard]] std::optional<TimelineRow> row_of(const LogLine& line, const Sources& agreeing,
                                                     bool is_forked);
+    [[nodiscard]] TimelineRow named_before(LogIndex index, TimelineRow note) const;
     [[nodiscard]] std::vector<std::string> gaps() const;
 
     std::vector<TimelineSource> sources_;

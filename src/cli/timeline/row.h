@@ -15,6 +15,7 @@ struct TimelineRow {
     LogIndex index = 0;  // of its entry; 0 if it is a console's note
     LogIndex after = 0;  // a note's console had the log this far
     NodeId console{};
+    NodeId unit{};                            // that raised it, if it is an event
     std::optional<std::string> console_name;  // at its index; nothing for its newest
     std::string text;
     std::string targets;

@@ -36,6 +36,9 @@ SourceNote note_in(const nlohmann::json& line) {
     row.subject = printable(line.value("subject", ""));
     row.outcome = text("outcome");
     row.detail = text("detail");
+    if (row.kind == "event") {
+        row.unit = NodeId{parse_number<std::uint16_t>(value_in(note.id, "event/", '/')).value_or(0)};
+    }
     if (row.kind != "command") {
         return note;
     }

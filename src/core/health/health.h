@@ -53,11 +53,11 @@ public:
     [[nodiscard]] bool is_caught_up() const { return catch_up_.is_caught_up(); }
     [[nodiscard]] std::vector<NodeId> twins() const { return twins_.ids(); }
     [[nodiscard]] DuplicateIds& twin_watch() { return twins_; }
+    [[nodiscard]] std::optional<Instant> log_evidence() const;
     [[nodiscard]] HealthReport report(Instant now, const OrderStatus& order) const;
 
 private:
     void follow_order(Instant now, Stamp mesh_time, OrderRoles roles);
-    [[nodiscard]] std::optional<Instant> log_evidence() const;
     void watch_for_twins(Instant now, Stamp mesh_time, OrderRoles roles);
     [[nodiscard]] std::size_t neighbours(Instant now) const;
 

@@ -12,7 +12,8 @@ struct UnitEvent {
     EventId id{};
     std::string text;  // a short text, not empty
     Duration age{};    // at least so long has passed since it was raised, on the node's clock
-    // The log's next index at its first console, which tells the unit's name then. Release 3.0.0 gave none.
+    // The log's next index at its first console, which tells the unit's name then. Release 3.0.0 gave none,
+    // and nor does a console that may be behind.
     std::optional<LogIndex> heard_before;
 
     [[nodiscard]] bool is(const UnitEvent& other) const { return unit == other.unit && id == other.id; }

@@ -56,6 +56,9 @@ Events::Events(Host host, const Records& records, Seed seed, Instant now)
     const Instant due = now + random_.between(retelling_wait, 2 * retelling_wait);
     for (SavedEvents::Item& item : heard_.items() | std::views::values) {
         item.due = item.is_spread ? std::nullopt : std::optional{due};
+        if (!item.event.heard_before) {
+            unplaced_since_ = now;
+        }
     }
     plan(now);
 }
@@ -183,14 +186,14 @@ void Events::hear(Instant now, const TargetReceipt& sealed) {
     const std::optional<PairKey> key =
         host_.config.role == Role::console ? host_.trust.last_known_pair_key(unit) : std::nullopt;
     if (const std::optional<UnitEvent> event = key ? open_event(*key, sealed) : std::nullopt) {
-        take(now, *event);
+        take(now, *event, std::min(sealed.index, log_index_max - 1));
         plan(now);
     }
 }
 
 // A unit that repeats one after its bulletin has gone has missed that.
-void Events::take(Instant now, const UnitEvent& event) {
-    SavedEvents::Item& item = keep(now, event);
+void Events::take(Instant now, const UnitEvent& event, LogIndex units_tip) {
+    SavedEvents::Item& item = keep(now, event, units_tip);
     if (!item.bulletin) {
         item.due = earliest({item.due, now});
         item.is_awaited = true;
@@ -212,7 +215,7 @@ std::optional<Instant> Events::bulletin_turn() const {
                     *oldest + gathering_time + std::clamp(others, 0, delaying_events_max) * wait_per_event_);
 }
 
-SavedEvents::Item& Events::keep(Instant now, const UnitEvent& event) {
+SavedEvents::Item& Events::keep(Instant now, const UnitEvent& event, LogIndex units_tip) {
     if (const auto known = heard_.find(event); known != heard_.items().end()) {
         return known->second;
     }
@@ -220,8 +223,28 @@ SavedEvents::Item& Events::keep(Instant now, const UnitEvent& event) {
         heard_.erase(heard_.items().begin());
     }
     UnitEvent placed = event;
-    placed.heard_before = event.heard_before.value_or(host_.tip() + 1);
+    if (!placed.heard_before && host_.is_in_touch(now)) {
+        placed.heard_before = std::max(host_.tip(), units_tip) + 1;
+    } else if (!placed.heard_before) {
+        unplaced_since_ = unplaced_since_.value_or(now);
+    }
     return heard_.add(now, placed, EventCursor{random_.next()});
+}
+
+// Those that came while this console may have been behind, once its log has passed that time.
+void Events::place_overtaken() {
+    if (!unplaced_since_ || host_.log_evidence() < unplaced_since_) {
+        return;
+    }
+    unplaced_since_.reset();
+    for (auto& [number, item] : heard_.items()) {
+        if (!item.event.heard_before && host_.log_evidence() >= item.since) {
+            item.event.heard_before = host_.tip() + 1;
+            heard_.save(number, item);
+        } else if (!item.event.heard_before) {
+            unplaced_since_ = unplaced_since_.value_or(item.since);
+        }
+    }
 }
 
 void Events::hear(Instant now, const Notice& notice) {
@@ -398,6 +421,7 @@ void Events::on_timer(Instant now) {
     for (const Notice& proven : unread_.take_proven(host_.trust)) {
         read(now, proven);
     }
+    place_overtaken();
     retire_bulletins(now);
     send_due(now);
     appeal_if_due(now);
@@ -411,7 +435,8 @@ void Events::on_timer(Instant now) {
 // All nodes retire a bulletin in the same slot, or their digests would differ.
 void Events::plan(Instant now) {
     std::ignore = running_time(now);
-    deadline_ = unread_.empty() ? std::nullopt : earliest({if_after(now, deadline_), now + look_gap});
+    deadline_ = unread_.empty() && !unplaced_since_ ? std::nullopt
+                                                    : earliest({if_after(now, deadline_), now + look_gap});
     if (!bulletins_.empty()) {
         const Stamp left =
             std::ranges::min(bulletins_ | std::views::values) + bulletin_life - host_.mesh_time(now);

@@ -23,8 +23,10 @@ public:
         GossipStore& gossip;
         std::function<Stamp(Instant)> mesh_time;
         std::function<LogIndex()> tip;
-        std::function<std::vector<NodeId>()> consoles;  // to which a way is known, nearest first
-        std::function<std::vector<NodeId>()> admitted;  // all the consoles of the view
+        std::function<bool(Instant)> is_in_touch;              // nothing says that the tip is old
+        std::function<std::optional<Instant>()> log_evidence;  // as in HealthReport
+        std::function<std::vector<NodeId>()> consoles;         // to which a way is known, nearest first
+        std::function<std::vector<NodeId>()> admitted;         // all the consoles of the view
         // Other consoles: those that ask for admission, and neighbours, with their boots.
         std::function<std::map<NodeId, BootId>()> outsiders;
         std::function<bool(Instant, NodeId console, const TargetReceipt&)> unicast;
@@ -59,8 +61,9 @@ private:
     void plead_if_due(Instant now);
     void post(Instant now, Bytes body);
     [[nodiscard]] Duration running_time(Instant now);
-    void take(Instant now, const UnitEvent& event);
-    SavedEvents::Item& keep(Instant now, const UnitEvent& event);
+    void take(Instant now, const UnitEvent& event, LogIndex units_tip = 0);
+    SavedEvents::Item& keep(Instant now, const UnitEvent& event, LogIndex units_tip = 0);
+    void place_overtaken();
     void read(Instant now, const Notice& proven);
     [[nodiscard]] std::optional<Instant> bulletin_turn() const;
     void post_bulletin(Instant now);
@@ -81,6 +84,7 @@ private:
     std::map<NodeId, BootId> outsiders_;  // as last seen
     WriteId bulletins_write_ = 0;         // once it is durable, so is all that bulletins have brought
     std::optional<Instant> plea_due_;
+    std::optional<Instant> unplaced_since_;  // when the first event with no `heard_before` came
     Instant awake_at_;
     Duration running_time_{};
     std::optional<Instant> deadline_;
