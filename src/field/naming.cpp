@@ -1,11 +1,15 @@
 #include "field/naming.h"
 
+#include <fmt/format.h>
+
 #include <map>
 #include <set>
 
+#include "core/base/require.h"
 #include "core/base/short_text.h"
 #include "core/service/admin/label_codec.h"
 #include "field/look_alikes.h"
+#include "table/text.h"
 
 namespace emberline {
 namespace {
@@ -59,10 +63,29 @@ Naming merged(const Directory& before, const Roster& roster, std::span<const Nod
     return naming;
 }
 
+void refuse_new_namesakes(const Directory& directory, const Directory& before, const Roster& roster,
+                          std::span<const NodeId> fixed) {
+    constexpr std::string_view nameless = "node-";
+    for (const UnitLabel& unit : directory.units) {
+        const std::string plain = plain_name(unit.name);
+        if (!plain.starts_with(nameless) || plain == plain_name(before.label_of(unit.id).name)) {
+            continue;
+        }
+        const NodeId other{parse_number<std::uint16_t>(plain.substr(nameless.size())).value_or(0)};
+        if (directory.label_of(other).name.empty() &&
+            (roster.find(other) != nullptr || std::ranges::binary_search(fixed, other))) {
+            throw InputError(
+                fmt::format("node {} cannot be called {}: that is how node {} is shown, which has no name",
+                            fmt::underlying(unit.id), in_quotes(unit.name), fmt::underlying(other)));
+        }
+    }
+}
+
 }  // namespace
 
 Naming name_units(const Directory& before, const Roster& roster, std::span<const NodeId> fixed) {
     Naming naming = merged(before, roster, fixed);
+    refuse_new_namesakes(naming.directory, before, roster, fixed);
     refuse_look_alikes(naming.directory, before);
     return naming;
 }

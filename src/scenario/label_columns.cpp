@@ -36,6 +36,12 @@ LabelColumns::LabelColumns(const CsvReader& table, Roster& roster)
     if (table.find_column("zone") && table.find_column("zones") && !table.find_column(easting_names)) {
         roster.doubt_of_labels = "it has a column zone and a column zones; keep one";
     }
+    if (table.find_column("name") && table.find_column("unit name|node name")) {
+        roster.doubt_of_labels = "it has a column name, and another of units' names; retitle one";
+    }
+    if (table.find_column("zone 1|zone 2|zones 2")) {
+        roster.doubt_of_labels = "it has numbered columns of zones; put them in one, parted by ';'";
+    }
     roster.has_names = name_.has_value();
     roster.has_zones = zones_.has_value();
     roster.has_kinds = kind_.has_value();

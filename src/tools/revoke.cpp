@@ -4,6 +4,7 @@
 
 #include "bundle/secrets.h"
 #include "cli/frame/wording.h"
+#include "core/service/admin/open_change.h"
 #include "field/provision.h"
 #include "field/unfinished_note.h"
 #include "table/text.h"
@@ -210,6 +211,9 @@ ExitCode update_register(const RevokeOptions& options, Output& output) {
         words = had_untaken ? "\nThe mesh never took this copy's last orders. Repeat any --rename or "
                               "--retire that did not end well."
                             : "";
+    }
+    if (ends_in_half_a_change(known.history.orders)) {
+        words += "\nThe last --rename was cut short, and none of it is in force. Run it again.";
     }
     desk.inform(known, records);
     for (const std::filesystem::path& moved : set_untaken_bundles_aside(known, options.desk.folder)) {

@@ -4,12 +4,14 @@ import json
 import random
 import re
 import shutil
+import socket
 import subprocess
 import uuid
 
 import pytest
-from live_mesh import eventually
+from live_mesh import PATIENCE_S, eventually
 from small_cluster import rows_of
+from test_bridge_faults import Proxy
 from test_console_page_faults import boot, report
 from test_cursors import Split
 from test_kept_folders import KEPT
@@ -78,7 +80,8 @@ def test_a_stopped_unit_that_started_at_the_present_after_a_go_on_is_exported(me
     cli("log", "start-at-present", "--give-up-history", unit.id, *folders)
     unit.start()
     eventually(lambda: unit.status()["caught_up"] and unit.status()["first_index"] == 6)
-    unit.log(1, split.console.send("last")["index"])
+    last = split.console.send("last")["index"]
+    eventually(lambda: unit.status()["delivered"] == last)  # after a go-on, a reading from a bare index is refused
     unit.stop()
     assert run("log", "export", "log.csv", *folders).returncode == 0
 
@@ -270,3 +273,53 @@ def test_a_successor_offers_no_command_that_a_long_one_had_superseded(mesh, cli)
     *entries, end = gate.call("GET", "/v1/inbox", stale="true", follow="false").lines
     assert not entries
     assert end["newest_off_roster"] == 2
+
+
+@pytest.mark.parametrize("roster", ["id,role,name\n1,console,Node 4\n4,relay,\n",
+                                    "id,role,Name,Unit name\n1,console,Ann,base\n",
+                                    "id,role,zone,zone 2\n1,console,north,east\n"])
+def test_a_roster_by_which_a_command_would_miss_its_unit_is_refused(run, tmp_path, roster):
+    (tmp_path / "site.csv").write_text(roster)
+    assert run("provision", "site.csv", "--out", "bundles").returncode == 2
+    (tmp_path / "site.csv").write_text("id,role,name\n1,console,Node 1\n2,relay,Node 7\n")
+    assert run("provision", "site.csv", "--out", "bundles").returncode == 0
+
+
+class FirstOrderOnly(Proxy):
+    has_passed_one = False
+
+    def join(self, near):
+        if near.recv(15, socket.MSG_PEEK) == b"POST /v1/orders":
+            if self.has_passed_one:
+                return near.close()
+            self.has_passed_one = True
+        super().join(near)
+
+
+@pytest.mark.parametrize("sequel", [["revoke", "--new-key"], ["provision", "one.csv", "--rename"]])
+def test_half_a_rename_is_not_called_in_force(mesh, cli, run, sequel):
+    def outcomes(*stopped):
+        return [row["outcome"] for row in timeline_of(run, console, *stopped) if "forest" in row["text"]]
+
+    console, register = mesh.consoles[0], mesh.folder / "bundles/mesh.json"
+    noise = random.Random(1).randbytes
+    rows = "".join(f"{node.id},relay,forest {noise(28).hex()},{';'.join(noise(16).hex() for _ in range(8))}\n"
+                   for node in mesh.relays)
+    (mesh.folder / "all.csv").write_text("id,role,name,zone\n" + rows)
+    (mesh.folder / "one.csv").write_text("id,role,name\n3,relay,east\n")
+    backup = register.read_bytes()
+    eventually(lambda: console.status()["caught_up"])
+    with FirstOrderOnly(console.address) as proxy:
+        (mesh.folder / "token").write_text(console.token)
+        run("provision", "all.csv", "--rename", "--url", f"http://{proxy.address}", "--token-file", "token",
+            "--timeout", 3)
+    eventually(lambda: console.status()["orders"]["count"] == 1)
+    register.write_bytes(backup)
+    update = cli("revoke", "--update-register", "--data", console.data).stdout
+    cli(*sequel, "--data", console.data, "--timeout", PATIENCE_S)
+    assert outcomes() == ["not in force"]
+    assert "was cut short" in update
+    cli("provision", "all.csv", "--rename", "--data", console.data, "--timeout", PATIENCE_S)
+    console.stop()
+    half, *whole = outcomes("--bundle", console.bundle)
+    assert (half, set(whole)) == ("not in force", {"in force"}) and len(whole) > 1

@@ -4,9 +4,11 @@
 #include <ranges>
 
 #include "bundle/names_file.h"
+#include "bundle/secrets.h"
 #include "cli/operate/log_source.h"
 #include "cli/operate/stopped_node.h"
 #include "core/base/names.h"
+#include "core/service/admin/open_change.h"
 #include "core/service/console/command_book.h"
 #include "core/service/event/saved_events.h"
 #include "core/service/read/transfer.h"
@@ -15,6 +17,23 @@
 namespace emberline {
 namespace {
 
+// Half a change of labels is not: it is still open, was dropped, or has given way to another.
+std::vector<LogIndex> indexes_in_force(const std::map<LogIndex, Bytes>& signed_records) {
+    std::vector<LogIndex> indexes;
+    std::optional<UnitRecord> end;  // of the change that the next record is a part of
+    for (const auto& [index, bytes] : signed_records | std::views::reverse) {
+        const std::optional<UnitRecord> record = read_order_as<UnitRecord>(bytes);
+        if (!record || !leaves_change_open(*record)) {
+            end = record ? record : end;
+            indexes.push_back(index);
+        } else if (end && !end->continues && (end->salt == record->salt || end->amended.empty())) {
+            indexes.push_back(index);
+        }
+    }
+    std::ranges::reverse(indexes);
+    return indexes;
+}
+
 std::string running_notes(const NodeTarget& node, Document& head) {
     const nlohmann::json status = node.ask("GET", "/v1/status");
     head["mesh"] = status.at("mesh");
@@ -22,11 +41,14 @@ std::string running_notes(const NodeTarget& node, Document& head) {
     head["inherited"] = status.at("inherited");
     const nlohmann::json in_force = node.ask("GET", "/v1/orders");
     head["orders_through"] = in_force.at("whole") == true ? status.at("delivered").get<LogIndex>() : 0;
+    std::map<LogIndex, Bytes> records;
     for (const char* const kind : {"orders", "enrolments"}) {
         for (const nlohmann::json& order : in_force.at(kind)) {
-            head["orders"].push_back(order.at("index").get<LogIndex>());
+            records[order.at("index").get<LogIndex>()] =
+                bytes_from_hex(order.at("signed").get<std::string>());
         }
     }
+    head["orders"] = indexes_in_force(records);
     // These are read first, so that the note on one that ends meanwhile replaces its line.
     const NoteTime now{std::chrono::floor<DayTime::duration>(std::chrono::system_clock::now()),
                        status.at("delivered")};
@@ -68,7 +90,7 @@ std::string saved_notes(const NodeTarget& node, Document& head) {
     head["console"] = config.id;
     head["inherited"] = config.inheritance.entries;
     head["orders_through"] = log.first_index() == 1 ? log.delivered() : 0;
-    head["orders"] = log.orders_in_force();
+    head["orders"] = indexes_in_force(log.signed_records());
 
     Notebook notebook{node.data(), config};
     WriteQueue never_saved;

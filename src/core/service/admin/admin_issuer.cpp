@@ -48,8 +48,7 @@ UnitRecord next_record(const AdminHistory& history, AdminSalt salt) {
     return {.number = static_cast<AdminNumber>(history.orders.size() + 1),
             .previous = history.orders.empty() ? AdminName{} : name_of_admin_record(history.orders.back()),
             .salt = salt,
-            .continues = !history.orders.empty() &&
-                         leaves_change_open(read_order_as<UnitRecord>(history.orders.back()).value())};
+            .continues = ends_in_half_a_change(history.orders)};
 }
 
 AdminNumber last_voiding(const AdminHistory& history, NodeId id) {

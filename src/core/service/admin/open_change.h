@@ -14,4 +14,8 @@ namespace emberline {
     return record.continues && std::ranges::any_of(record.amended, is_of_a_label);
 }
 
+[[nodiscard]] inline bool ends_in_half_a_change(const std::vector<Bytes>& orders) {
+    return !orders.empty() && leaves_change_open(read_order_as<UnitRecord>(orders.back()).value());
+}
+
 }  // namespace emberline

@@ -124,12 +124,8 @@ const RosterLog& SavedLog::roster() const {
     return roster_->history();
 }
 
-std::vector<LogIndex> SavedLog::orders_in_force() const {
-    std::vector<LogIndex> indexes;
-    for (const auto& [index, order] : roster_->chain().signed_records()) {
-        indexes.push_back(index);
-    }
-    return indexes;
+std::map<LogIndex, Bytes> SavedLog::signed_records() const {
+    return roster_->chain().signed_records();
 }
 
 FormerRoster SavedLog::former_roster(LogIndex through) const {

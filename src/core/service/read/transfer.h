@@ -33,7 +33,7 @@ public:
     void finish(EntrySearch& search);  // likewise
     [[nodiscard]] const RosterLog& roster() const;
     [[nodiscard]] FormerRoster former_roster(LogIndex through) const;  // for a successor that inherits it
-    [[nodiscard]] std::vector<LogIndex> orders_in_force() const;
+    [[nodiscard]] std::map<LogIndex, Bytes> signed_records() const;
 
 private:
     friend class LogImport;
