@@ -9,8 +9,7 @@ Three that promised a wrong answer were real, and are fixed: [a late start betwe
 - Seen once: a voter's disk that was 14 `go-on`s old never rejoined a mesh of three. `resumptions_max` is 8.
 - `sign-off` at a cut-off console ignores `vote_needed`.
 - A retry that is sent whole by a console which lacks its countermand is `overridden` at all its targets.
-- A console that started at the present can probably never take or release a subject. `urgent=` with no value is true over HTTP.
-- A unit may be named "Node 4", as nameless unit 4 is shown. A roster's `Name` wins over `Unit name`, and a column `zone 2` is ignored.
+- A console that started at the present can probably never take or release a subject.
 - The story of two logs whose gaps complete each other passes by radio even without its cure, so the radio may serve doubted entries. The fault search's copied field did not fail in 16 seeds without sittings.
 - `CountermandModel` with plain keys lets an older urgent command follow at seed 23904, which is untraced. With "open" alone it loses one to a doubt at seed 1110.
 - `swarm --first 971000246 --trait go_on` fails: a voter of a given-up founding halts after 70 s, and the simulated operator looks once, at 60 s.
