@@ -62,6 +62,20 @@ TEST_P(SeatHandover, TheNewUnitsGetTheSeatsAndKeepThem) {
     EXPECT_TRUE(mesh.run_until([&] { return mesh.submitted().at(close).accepted_at.has_value(); }, 30s));
 }
 
+TEST_P(SeatHandover, SoTheyDoIfTheyFirstStartAfterAPowerCut) {
+    warm_up(mesh);
+    std::ranges::for_each(mesh.nodes(), [&](NodeId unit) { mesh.crash(unit); });
+    std::ranges::for_each(mesh.nodes(), [&](NodeId unit) { mesh.boot(unit); });
+    for (std::size_t swap = 0; swap < swaps; ++swap) {
+        replace(swap);
+    }
+    mesh.run_for(180s);
+    EXPECT_EQ(mesh.status(console).pause, std::nullopt);
+    for (std::size_t swap = 0; swap < swaps; ++swap) {
+        EXPECT_TRUE(mesh.status(spare_node(swap)).voter);
+    }
+}
+
 INSTANTIATE_TEST_SUITE_P(Yards, SeatHandover,
                          testing::Combine(testing::Values(std::pair{3UL, 2UL}, std::pair{4UL, 2UL},
                                                           std::pair{5UL, 3UL}),
@@ -86,26 +100,51 @@ INSTANTIATE_TEST_SUITE_P(Yards, SeatAfterHandover,
                          testing::Combine(testing::Values(std::pair{4UL, 1UL}),
                                           testing::Range<std::uint64_t>(1, 4)));
 
-using SeatDuringRefill = SeatHandover;
+class SeatDuringRefill : public SeatHandover {
+protected:
+    void SetUp() override {
+        warm_up(mesh);
+        for (int count = 0; count < 1500; ++count) {
+            mesh.submit(console, {.payload = Bytes(200), .expiry = std::nullopt});
+        }
+        ASSERT_TRUE(mesh.run_until([&] { return mesh.status(console).delivered >= 1500; }, 600s));
+        for (std::size_t swap = 0; swap < swaps; ++swap) {
+            replace(swap);
+            office.learn_of_enrolment(node(units - swap));
+        }
+        ASSERT_TRUE(mesh.run_until([&] { return mesh.status(console).delivered >= 1500 + swaps; }, 600s));
+    }
 
-TEST_P(SeatDuringRefill, OpenBugTheKeyWaitsForIt) {
-    warm_up(mesh);
-    for (int count = 0; count < 1500; ++count) {
-        mesh.submit(console, {.payload = Bytes(200), .expiry = std::nullopt});
+    bool accepts() {
+        const Mesh::Label close = mesh.submit(console, "close");
+        return mesh.run_until([&] { return mesh.submitted().at(close).accepted_at.has_value(); }, 30s);
     }
-    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(console).delivered >= 1500; }, 600s));
-    for (std::size_t swap = 0; swap < swaps; ++swap) {
-        replace(swap);
-        office.learn_of_enrolment(node(units - swap));
-    }
-    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(console).delivered >= 1500 + swaps; }, 600s));
+};
+
+TEST_P(SeatDuringRefill, TheKeyWaitsForIt) {
     office.sign({.new_key = true});
     ASSERT_TRUE(office.hand_to(console));
     mesh.run_for(180s);
-    expect_open_bug([&] { EXPECT_FALSE(mesh.status(console).pause); });
+    EXPECT_FALSE(mesh.status(console).pause);
+    EXPECT_EQ(mesh.status(console).revocation.key, 1U);
+    EXPECT_TRUE(accepts());
 }
 
-INSTANTIATE_TEST_SUITE_P(Yards, SeatDuringRefill, testing::Values(Swaps{{4, 2}, 1}));
+TEST_P(SeatDuringRefill, TheOrderResumesAfterAPowerCut) {
+    std::vector<NodeId> all = mesh.nodes();
+    for (std::size_t swap = 0; swap < swaps; ++swap) {
+        all.push_back(spare_node(swap));
+    }
+    std::ranges::for_each(all, [&](NodeId unit) { mesh.crash(unit); });
+    std::ranges::for_each(all, [&](NodeId unit) { mesh.boot(unit); });
+    mesh.run_for(180s);
+    EXPECT_TRUE(accepts());
+}
+
+INSTANTIATE_TEST_SUITE_P(Yards, SeatDuringRefill,
+                         testing::Combine(testing::Values(std::pair{3UL, 2UL}, std::pair{4UL, 2UL},
+                                                          std::pair{5UL, 3UL}),
+                                          testing::Range<std::uint64_t>(1, 4)));
 
 using SeatOfTwo = SeatHandover;
 

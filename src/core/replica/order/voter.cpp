@@ -21,6 +21,7 @@ constexpr int contest_crossings = 4;
 // With no source there is no pulse, and a voter shows that it lives by holding through the present.
 constexpr Duration beat_gap = 15s;
 constexpr Duration handover_time = 10s;
+constexpr Duration replaced_answer_time = 2s;
 constexpr int many_voters = 2;
 
 }  // namespace
@@ -89,6 +90,18 @@ bool Voter::leaves_it_to_replacement(Timers& timers) {
                             promises.contains(voter_index_) &&
                             promises.at(voter_index_).boot != common_.self.boot;
     return !seat_claimed_.lasted(timers, is_claimed, handover_time + common_.stretch()) && is_claimed;
+}
+
+// A round may have failed because this blank answer hid that of the unit before, whose disk the quorum needs.
+bool Voter::leaves_it_to_replaced(Timers& timers, Ballot ballot) {
+    if (memory_ != Memory::blank || !common_.view_change.barred().is_replacement || rounds_failed() == 0) {
+        return false;
+    }
+    const auto& promises = common_.view_change.promises();
+    const auto given = promises.find(voter_index_);
+    const bool is_answered = given != promises.end() && given->second.memory != Memory::blank &&
+                             given->second.ballot.round >= ballot.round;
+    return !round_unanswered_.lasted(timers, !is_answered, replaced_answer_time + common_.stretch());
 }
 
 // What it has yet to say, it saves and says again later.
@@ -186,6 +199,10 @@ void Voter::confirm() {
 void Voter::promise(Timers& timers) {
     const Ballot ballot = rounds_.choose_ballot(timers, vote_.promised);
     if (ballot > promise_said_) {
+        if (leaves_it_to_replaced(timers, ballot)) {
+            return;
+        }
+        round_unanswered_.reset();
         vote_.promised = ballot;
         save(Answer::promise, common_.timeline.watermarks().commit_point);
     } else {

@@ -37,6 +37,7 @@ private:
     [[nodiscard]] bool makes_up_quorum() const;
     [[nodiscard]] bool may_answer_blank() const;
     [[nodiscard]] bool leaves_it_to_replacement(Timers& timers);
+    [[nodiscard]] bool leaves_it_to_replaced(Timers& timers, Ballot ballot);
     [[nodiscard]] bool is_blocked(Timers& timers);
     [[nodiscard]] bool shares_accusation(Timers& timers) const;
     [[nodiscard]] bool should_freeze(Timers& timers, SourceSet overdue);
@@ -69,6 +70,7 @@ private:
     ConditionTimer source_index_contested_;
     ConditionTimer blocked_;
     ConditionTimer seat_claimed_;
+    ConditionTimer round_unanswered_;
     std::uint64_t committed_messages_ = 0;  // at the last step
 };
 

@@ -16,6 +16,16 @@ constexpr Duration look_gap = 1s;
 constexpr Duration courier_turn = 5s;
 constexpr Duration later_key_remembered = 2min;
 
+// A replacement takes its seat only once it has refilled its log. One of two seats never passes.
+bool needs_replaced_voters(Instant now, const Order& order, const DuplicateIds& twins) {
+    const Membership& view = order.membership();
+    int replaced = 0;
+    for (std::size_t seat = 0; seat < view.voter_indexes.size(); ++seat) {
+        replaced += twins.may_be_replaced(view.voter_indexes[seat], view.voter_boots[seat]) ? 1 : 0;
+    }
+    return replaced > 0 && view.voter_indexes.size() > 2 && replaced > order.status(now).voters_to_spare;
+}
+
 }  // namespace
 
 Revocation::Revocation(const NodeConfig& config, const Records& records, WriteQueue& writes,
@@ -63,7 +73,7 @@ std::optional<std::string> Revocation::carry(Instant now, std::span<const Bytes>
     return std::nullopt;
 }
 
-void Revocation::step(Instant now, Order& order) {
+void Revocation::step(Instant now, Order& order, const DuplicateIds& twins) {
     if (has_news()) {
         follow_news(now, order);
     }
@@ -76,7 +86,7 @@ void Revocation::step(Instant now, Order& order) {
     // Damage may have taken the order, which says who must leave first.
     const bool changes_key = next_key_since_ && keys_.next() <= chain_.count();
     if (changes_key) {
-        step_key_change(now, order);
+        step_key_change(now, order, twins);
     }
     if (owes_introduction_ && courier_ && !is_revoked_ && order.roles().source) {
         courier_->introduce(now);
@@ -109,7 +119,8 @@ void Revocation::follow_news(Instant now, Order& order) {
     next_key_since_ = keys_.next() ? std::optional{next_key_since_.value_or(now)} : std::nullopt;
     barred_ = {.nodes = chain_.former_members(),
                .added_consoles = chain_.added_consoles(),
-               .is_replaced = standing() == Standing::replaced};
+               .is_replaced = standing() == Standing::replaced,
+               .is_replacement = config_.incarnation.generation > 0};
     for (const NodeId node : barred_.nodes) {
         if (const Holder holder = chain_.roster().holder(node);
             holder.role == Role::relay && !holder.is_retired && !leaving_.contains(node)) {
@@ -160,9 +171,10 @@ bool Revocation::have_all_left(const Order& order) const {
 // The change of key silences the revoked and the retired. If they were still in the view, that would stall
 // the order or take its quorum. And until the next view has made something stable, too few of its voters may
 // have the log.
-void Revocation::step_key_change(Instant now, Order& order) {
+void Revocation::step_key_change(Instant now, Order& order, const DuplicateIds& twins) {
     const Duration waited = now - next_key_since_.value();
-    if (waited < switch_delay + 2 * order.stretch() || !have_all_left(order)) {
+    if (waited < switch_delay + 2 * order.stretch() || !have_all_left(order) ||
+        needs_replaced_voters(now, order, twins)) {
         return;
     }
     const Membership& view = order.membership();

@@ -5,6 +5,7 @@
 #include "core/replica/order/order.h"
 #include "core/service/admin/courier.h"
 #include "core/service/admin/revocation_status.h"
+#include "core/service/roster/duplicate_ids.h"
 
 namespace emberline {
 
@@ -24,7 +25,7 @@ public:
 
     [[nodiscard]] bool has_news() const { return chain_.has_news() || keys_.has_news(); }
     // Call this after every change above the transport.
-    void step(Instant now, Order& order);
+    void step(Instant now, Order& order, const DuplicateIds& twins);
     [[nodiscard]] std::optional<Instant> next_deadline() const { return deadline_; }
 
     [[nodiscard]] KeyStore& keys() { return keys_; }
@@ -44,7 +45,7 @@ private:
     void pass_records_on(Instant now, const Order& order);
     [[nodiscard]] bool is_named_by_no_order() const;
     [[nodiscard]] bool have_all_left(const Order& order) const;
-    void step_key_change(Instant now, Order& order);
+    void step_key_change(Instant now, Order& order, const DuplicateIds& twins);
 
     const NodeConfig& config_;
     AdminChain& chain_;

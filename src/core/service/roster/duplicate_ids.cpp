@@ -160,6 +160,12 @@ bool DuplicateIds::shares_own_id() const {
            (own->second.kind == Kind::proof && own->second.generation == own_generation_);
 }
 
+bool DuplicateIds::may_be_replaced(NodeId node, BootId boot) const {
+    const auto said = said_.find(node);
+    return said != said_.end() && said->second.kind != Kind::question && has_ended(node, 0) &&
+           (said->second.by != boot || has_ended(node, said->second.generation));
+}
+
 std::vector<NodeId> DuplicateIds::ids() const {
     std::vector<NodeId> ids;
     for (const auto& [node, said] : said_) {

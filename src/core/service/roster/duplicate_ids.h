@@ -45,6 +45,8 @@ public:
     [[nodiscard]] std::vector<NodeId> ids() const;
     // With a twin or, unless it holds the id, with a unit of another generation.
     [[nodiscard]] bool shares_own_id() const;
+    // A unit and its replacement both run, and that boot is not shown to be the replacement's.
+    [[nodiscard]] bool may_be_replaced(NodeId node, BootId boot) const;
 
 private:
     enum class Kind : std::uint8_t {
