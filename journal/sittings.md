@@ -17,4 +17,4 @@ The later view knows both sittings, and tells the earlier in its objection. A vi
 
 **Cost.** A whole checkpoint grows by about 3 bytes a sitting, and about 200 at most. Eight were kept at first, and a drill of eight power cuts could still stop the mesh (`RestoredVoters.ADrillOfMany…`). A hello pays with 16 bits of its tip's hash, which keeps 40. An objection grows by about 3 bytes. Notices from a new boot in another view wait for its hello, or until the views are level. A node that yields rejoins [within seconds](bugs/restored-voters-shun-relays-for-a-minute.md), or after 71 s if the voters differ, where it took 1 s.
 
-**Left.** A drill with 64 or more power cuts, or with `go-on`, is judged by logs alone, as before. If the forgotten card is on when the restored cards first boot, its view does descend from theirs. That cannot be told from old disks, so the mesh takes it, and waits for `go-on`. To refuse it would give up commands that only that card remembers. Expected to fail: `RestoredVoters.OpenBugTheMeshResumesThoughTheyAreOnWhenItStarts`.
+**Left.** A drill with 64 or more power cuts is judged by logs alone, as before, and so is [a stray that went on alone](bugs/drill-with-go-on-captures-mesh.md). If the forgotten card is on when the restored cards first boot, its view does descend from theirs. That cannot be told from old disks, so the mesh takes it, and waits for `go-on`. To refuse it would give up commands that only that card remembers. Expected to fail: `RestoredVoters.OpenBugTheMeshResumesThoughTheyAreOnWhenItStarts`.

@@ -1,7 +1,15 @@
-# Emptied units wait minutes to join after a split
+# Emptied units waited minutes to join after a split
 
-**Found by** the tester of the seats' fixes.
+**Found by** the tester of the seats' fixes. It was a regression of [the cure for a needless `go-on`](lone-go-on-captures-emptied-units.md).
 
-**Cause,** as read. A history with no command since its `go-on` calls itself a dead end for as long as the alarm lasts.
+**Cause.** An unused history called itself a dead end for as long as the alarm lasted, or for five minutes after a restart, though the other side had been emptied.
 
-**Open.** The cure for a needless `go-on` brought this, and stays, since commands missed the mesh without it. No test shows it.
+**Fix.** Word of a split names the earlier side's voters. A node stops calling itself a dead end once it has heard so many of them empty, or in its own history, that the rest are no majority.
+
+**Rejected.** Ending it when all neighbours of the other side are empty, or when the new unit hears none. One swap beside a stranded relay could do either.
+
+**Cost.** About 19 bytes in that notice and in the saved record.
+
+**Left.** A survivor that is in range of fewer than half of those voters cannot know that they have stopped, and still waits. `LostSide.OpenBug…` is expected to fail.
+
+**Tests.** `LostSide.*`.

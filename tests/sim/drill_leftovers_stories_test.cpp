@@ -1,6 +1,7 @@
 // After a drill, the register and every card but one are put back. That one has the drill's key or events.
 #include "sim/carriers.h"
 #include "sim/simulated_register.h"
+#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -40,7 +41,6 @@ protected:
     void hold_drill(const std::function<void()>& drill) {
         switch_off(mesh.nodes());
         const Agreement before = mesh.host(console).agreement();
-        std::map<NodeId, SimulatedFolder> cards;
         std::ranges::for_each(base, [&](NodeId one) { cards[one] = mesh.host(one).disk().folder; });
         switch_on(mesh.nodes());
         mesh.run_for(1min);
@@ -61,6 +61,21 @@ protected:
         const NodeId farthest = mesh.running().back();
         ASSERT_TRUE(mesh.run_until([&] { return office.has_taken_effect(farthest); }, 3min));
         mesh.run_for(10s);
+    }
+
+    // Most voters are switched off, and on again once the rest have gone on without them.
+    void go_on(SimulatedRegister& office) {
+        std::vector<NodeId> gone = mesh.status(console).voters;
+        std::erase_if(gone, [](NodeId one) { return one == console || one >= gateway; });
+        switch_off(gone);
+        mesh.run_for(30s);
+        std::vector<NodeId> named = mesh.status(console).voters;
+        std::erase_if(named, [&](NodeId one) { return mesh.host(one).is_up(); });
+        office.order_to_go_on(console, named);
+        ASSERT_TRUE(mesh.run_until([&] { return mesh.status(console).view > go_on_view_step; }, 2min));
+        switch_on(gone);
+        mesh.run_for(1min);
+        ASSERT_EQ(mesh.status(console).voters.size(), voters_max);
     }
 
     void empty_the_gateway_beside_the_stray() {
@@ -100,6 +115,7 @@ protected:
     SimulatedRegister of_drill{scenario, mesh};
     SimulatedRegister restored{scenario, mesh};
     std::vector<NodeId> base = nodes(1, 12);
+    std::map<NodeId, SimulatedFolder> cards;  // from before the drill
     AdminSalt salt = 0;
 };
 
@@ -119,6 +135,61 @@ TEST_P(AfterADrill, NorDoesItWhileTheMeshHasNoConsole) {
     switch_on(nodes(2, 13));
     mesh.run_for(5min);
     mesh.boot(console);
+    expect_base_on(key);
+}
+
+TEST_P(AfterADrill, NorDoesItIfTheDrillHadAnOrderToGoOn) {
+    hold_drill([&] {
+        go_on(of_drill);
+        change_key(of_drill, {gate});
+    });
+    const KeyName key = key_of(console);
+    mesh.boot(stray);
+    mesh.run_for(5min);
+    expect_base_on(key);
+    switch_off(base);
+    switch_on(base);
+    mesh.run_for(5min);
+    expect_base_on(key);
+}
+
+TEST_P(AfterADrill, AMeshThatHasLoggedNothingSinceDoesNotFollowTheDrillsOrderToGoOn) {
+    hold_drill([&] { go_on(of_drill); });
+    mesh.boot(stray);
+    EXPECT_FALSE(mesh.run_until([&] { return mesh.status(gateway).view > go_on_view_step; }, 5min));
+}
+
+TEST_P(AfterADrill, LostVotersThatHaveResumedByThemselvesStillFollowATrueOrder) {
+    const std::vector<NodeId> lost = nodes(2, 11);
+    switch_off(lost);
+    mesh.run_for(30s);
+    std::vector<NodeId> named = mesh.status(console).voters;
+    std::erase_if(named, [&](NodeId one) { return mesh.host(one).is_up(); });
+    const ViewNumber ended = mesh.status(console).view;
+    restored.order_to_go_on(console, named);
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(console).view > ended; }, 2min));
+    mesh.cut(FaultKind::partition, lost);
+    switch_on(lost);
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(gate).view > ended; }, 5min));
+    mesh.run_for(2min);
+    mesh.heal();
+    EXPECT_TRUE(makes_progress(mesh, 1min));
+}
+
+TEST_P(AfterADrill, AUnitThatIsPutBackLateFollowsTheMeshAndNotTheStraysKey) {
+    hold_drill([&] { change_key(of_drill); });
+    const KeyName key = key_of(console);
+    mesh.boot(stray);
+    for (int tries = 0; tries < 4; ++tries) {
+        mesh.crash(gateway);
+        mesh.run_for(47s);
+        mesh.host(gateway).disk().folder = cards.at(gateway);
+        mesh.cut(FaultKind::partition, {gateway, stray});
+        mesh.boot(gateway);
+        mesh.run_for(tries * 1s);
+        mesh.heal();
+        ASSERT_FALSE(mesh.run_until([&] { return key_of(gateway) != key; }, 2min));
+    }
     expect_base_on(key);
 }
 
@@ -179,6 +250,76 @@ TEST_P(BesideAStrayConsole, AnEmptiedUnitBringsTheMeshItsOwnEventAndNotTheDrills
     ASSERT_THAT(events_at(stray), Contains("real"));
     switch_on(nodes(1, 11));
     mesh.run_for(4min);
+    EXPECT_THAT(events_at(console), testing::ElementsAre("real"));
+}
+
+TEST_P(BesideAStrayConsole, AMeshThatHasGoneOnListsNoEventOfTheDrill) {
+    hold_drill([&] { ASSERT_TRUE(makes_progress(mesh)); });
+    go_on(restored);
+    mesh.boot(stray);
+    mesh.run_for(1min);
+    raise(stray, "drill");
+    mesh.run_for(2min);
+    EXPECT_THAT(events_at(console), IsEmpty());
+}
+
+TEST_P(BesideAStrayConsole, NorDoesAnEmptiedUnitBringItOne) {
+    hold_drill([&] { ASSERT_TRUE(makes_progress(mesh)); });
+    go_on(restored);
+    empty_the_gateway_beside_the_stray();
+    raise(gateway, "real");
+    raise(stray, "drill");
+    switch_on(nodes(1, 11));
+    mesh.run_for(4min);
+    EXPECT_THAT(events_at(console), testing::ElementsAre("real"));
+}
+
+// A unit that had a needless order before the mesh's last power cut looks the same, and its events are true.
+TEST_P(BesideAStrayConsole, OpenBugNorIsOneListedIfTheDrillHadGoneOn) {
+    hold_drill([&] { go_on(of_drill); });
+    mesh.boot(stray);
+    mesh.run_for(1min);
+    raise(stray, "drill");
+    mesh.run_for(2min);
+    expect_open_bug([&] { EXPECT_THAT(events_at(console), IsEmpty()); });
+}
+
+// So does the sole survivor of a true order, to the voters that it gave up.
+TEST_P(BesideAStrayConsole, OpenBugAnUnusedMeshDoesNotFollowOneThatWentOnAlone) {
+    hold_drill([&] {
+        switch_off(base);
+        std::vector<NodeId> named = mesh.status(stray).voters;
+        std::erase(named, stray);
+        of_drill.order_to_go_on(stray, named);
+        ASSERT_TRUE(mesh.run_until([&] { return mesh.status(stray).view > go_on_view_step; }, 3min));
+        mesh.run_for(10s);
+    });
+    mesh.boot(stray);
+    mesh.run_for(5min);
+    expect_open_bug([&] { EXPECT_LT(mesh.status(gate).view, go_on_view_step); });
+}
+
+TEST_P(BesideAStrayConsole, TheEventOfAUnitThatAnOrderToGoOnLeftBehindIsListed) {
+    const LogIndex kept = mesh.delivered_count(console);
+    mesh.crash(console);
+    ASSERT_TRUE(makes_progress(mesh, 1min));
+    switch_off(mesh.running());
+    mesh.act(ActionKind::wipe_disk, gateway);
+    real = mesh.host(console).agreement();
+    real.give_up_after(kept);
+    for (const NodeId one : {console, gateway}) {
+        mesh.host(one).answer_to(real);
+        mesh.boot(one);
+    }
+    mesh.run_for(30s);
+    std::vector<NodeId> named = mesh.status(console).voters;
+    std::erase(named, console);
+    restored.order_to_go_on(console, named);
+    ASSERT_TRUE(makes_progress(mesh, 3min));
+    mesh.boot(stray);
+    mesh.run_for(1min);
+    raise(stray, "real");
+    ASSERT_LT(mesh.status(stray).view, go_on_view_step);
     EXPECT_THAT(events_at(console), testing::ElementsAre("real"));
 }
 

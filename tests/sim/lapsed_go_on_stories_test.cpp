@@ -134,5 +134,44 @@ TEST(LapsedGoOnStory, SoItDoesAfterAPowerCut) {
     swap_console_beside_lone_relay(15min, true);
 }
 
+// The order was rightful, and the lost units have worked on by themselves until they are switched off.
+class LostSide : public testing::Test, protected Story {
+protected:
+    void SetUp() override {
+        order_at_cut_off_relay();
+        ASSERT_TRUE(goes_on_within(2min));
+        mesh.heal();
+        mesh.run_for(2min);
+        ASSERT_THAT(mesh.status(stand_in).alarms, testing::Contains(testing::HasSubstr("split")));
+        for (const NodeId unit : mesh.nodes()) {
+            mesh.host(unit).answer_to(kept);
+            if (unit != stand_in) {
+                mesh.crash(unit);
+                mesh.act(ActionKind::wipe_disk, unit);
+                emptied.push_back(unit);
+            }
+        }
+    }
+
+    Agreement kept = mesh.host(node(1)).agreement();
+    std::vector<NodeId> emptied;
+};
+
+TEST_F(LostSide, JoinsAtOnceWhenItIsEmptied) {
+    std::ranges::for_each(emptied, [&](NodeId unit) { mesh.boot(unit); });
+    EXPECT_TRUE(accepts(30s));
+}
+
+TEST_F(LostSide, SoItDoesIfTheSurvivorHasRestarted) {
+    mesh.crash(stand_in);
+    std::ranges::for_each(mesh.nodes(), [&](NodeId unit) { mesh.boot(unit); });
+    EXPECT_TRUE(accepts(30s));
+}
+
+TEST_F(LostSide, OpenBugItsConsoleDoesThoughItsVotersAreNotHeard) {
+    mesh.boot(node(1));
+    expect_open_bug([&] { EXPECT_TRUE(accepts(30s)); });
+}
+
 }  // namespace
 }  // namespace emberline

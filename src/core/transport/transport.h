@@ -29,7 +29,7 @@ public:
 
 // `is_vouched`: its sender is shown to be of this node's history, as ForkWatch::vouches_for() tells.
 [[nodiscard]] inline bool may_take(const Notice& notice, bool is_vouched) {
-    return is_vouched || notice.key.topic == Topic::view;
+    return is_vouched || notice.key.topic == Topic::view || notice.key == split_notice_key;
 }
 
 // What the node above the transport tells its neighbours. It rides on every hello, and the transport does not

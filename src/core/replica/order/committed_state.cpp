@@ -139,6 +139,9 @@ Bytes pack(const Checkpoint& checkpoint, bool brief) {
     } else {
         write(out, checkpoint);
         out.flag(checkpoint.is_dead_end);
+        if (!state.view.resumptions.empty()) {
+            out.flag(checkpoint.order_works);
+        }
     }
     state.commit_point.clocks.write(out);
     return std::move(out).take();
@@ -150,6 +153,7 @@ std::optional<Checkpoint> unpack_checkpoint(ByteView packed, const CommittedStat
     if (!in.flag()) {
         read(in, checkpoint);
         checkpoint.is_dead_end = in.flag();
+        checkpoint.order_works = !checkpoint.committed_state.view.resumptions.empty() && in.flag();
     } else if (in.number() == ours.view.number && in.bits(view_name_bits) == ours.view.name) {
         // All else in the committed state changes only with the view.
         checkpoint.committed_state = ours;

@@ -74,7 +74,7 @@ Engine::Engine(const OrderContext& context, const Recovered& recovered, Instant 
       announcer_(common_, go_on_, context.config.role),
       diagnosis_(common_, seats_, now),
       salvage_(context.config.id, context.writes, recovered.records, context.gossip_store, context.log, now),
-      split_watch_(context.gossip_store),
+      split_watch_(context.config.id, context.gossip_store, saved_.dead_end.value_or(std::vector<NodeId>{})),
       booted_(now),
       deadline_(now),
       was_damaged_(recovered.damaged) {
@@ -242,7 +242,8 @@ void Engine::run(Instant now) {
         follow_decisions(now);
         salvage_.follow_tip(now);
         voter_watch_.update(now, timeline_);
-        if (split_watch_.follow_order(now, mesh_time_, timeline_.watermarks().commit_point.through)) {
+        if (split_watch_.follow_order(now, mesh_time_, timeline_.watermarks().commit_point.through,
+                                      timeline_.membership().voter_indexes)) {
             wake();
         }
         // Most news is a watermark at a plain relay, and concerns none of these.
@@ -281,10 +282,11 @@ bool Engine::is_stranded() const {
 // The voters that an order gave up work on, and nobody has used the history that it began.
 void Engine::watch_for_dead_end(Timers& timers) {
     const bool is_dead_end =
-        (is_stranded() || (saved_.is_dead_end && !timers.reached(booted_ + split_retold_after))) &&
-        is_unused(timeline_.view(), common_.log.tip());
-    if (std::exchange(saved_.is_dead_end, is_dead_end) != is_dead_end) {
-        records_.save_dead_end(is_dead_end);
+        (is_stranded() || (saved_.dead_end && !timers.reached(booted_ + split_retold_after))) &&
+        is_unused(timeline_.view(), common_.log.tip()) && !split_watch_.have_rivals_left();
+    if (const auto rivals = is_dead_end ? std::optional{split_watch_.rivals()} : std::nullopt;
+        std::exchange(saved_.dead_end, rivals) != rivals) {
+        records_.save_dead_end(rivals);
     }
     timeline_.set_dead_end(is_dead_end);
 }

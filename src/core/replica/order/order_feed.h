@@ -102,6 +102,9 @@ public:
     virtual bool start_over(Instant now) = 0;
     // Only while it yields does it adopt a later view that has parted from its own sitting.
     virtual void set_yielding(bool /*yields*/) {}
+    // Its checkpoints say whether this node has lately seen the order work.
+    virtual void set_works(bool /*works*/) {}
+    virtual void hear_view_of(NodeId /*peer*/, ViewNumber /*view*/) {}
 };
 
 }  // namespace emberline

@@ -52,9 +52,9 @@ void load(const Records& records, const std::string& key, T& value) {
     }
 }
 
-void save_flag(WriteQueue& writes, const char* key, bool is_set) {
-    if (is_set) {
-        writes.put(key, encode(std::uint64_t{1}));
+void save_if_any(WriteQueue& writes, const char* key, const auto& value) {
+    if (value) {
+        writes.put(key, encode(*value));
     } else {
         writes.erase(key);
     }
@@ -94,7 +94,9 @@ Saved read_records(const Records& records, const NodeConfig& config) {
     load(records, width_key, width);
     saved.width = {width / 2, width % 2 != 0};
     saved.on_probation = records.contains(probation_key);
-    saved.is_dead_end = records.contains(dead_end_key);
+    if (const auto rivals = records.find(dead_end_key); rivals != records.end()) {
+        saved.dead_end = decode<std::vector<NodeId>>(rivals->second).value_or(std::vector<NodeId>{});
+    }
     for (const auto& [key, value] : records_under(records, message_prefix)) {
         load(records, key, saved.messages.emplace_back());
     }
@@ -153,11 +155,11 @@ void RecordKeeper::erase_go_on() {
 }
 
 void RecordKeeper::save_probation(bool on_probation) {
-    save_flag(writes_, probation_key, on_probation);
+    save_if_any(writes_, probation_key, on_probation ? std::optional<std::uint64_t>{1} : std::nullopt);
 }
 
-void RecordKeeper::save_dead_end(bool is_dead_end) {
-    save_flag(writes_, dead_end_key, is_dead_end);
+void RecordKeeper::save_dead_end(const std::optional<std::vector<NodeId>>& rivals) {
+    save_if_any(writes_, dead_end_key, rivals);
 }
 
 void RecordKeeper::save_strikes(std::uint64_t strikes) {

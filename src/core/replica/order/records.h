@@ -36,7 +36,7 @@ struct Saved {
     std::optional<GoOnProposal> go_on_proposal;
     std::uint64_t strikes = 0;
     bool on_probation = false;
-    bool is_dead_end = false;
+    std::optional<std::vector<NodeId>> dead_end;  // the voters of the history that makes this one so
     SavedWidth width;
 };
 
@@ -59,7 +59,7 @@ public:
     WriteId save_go_on_proposal(const GoOnProposal& proposal);
     void erase_go_on();
     void save_probation(bool on_probation);
-    void save_dead_end(bool is_dead_end);
+    void save_dead_end(const std::optional<std::vector<NodeId>>& rivals);
     void save_strikes(std::uint64_t strikes);
     void save_width(SavedWidth width);
 

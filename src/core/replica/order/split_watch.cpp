@@ -1,6 +1,6 @@
 #include "core/replica/order/split_watch.h"
 
-#include "core/replica/order/view.h"
+#include "core/replica/order/codec.h"
 
 namespace emberline::ordering {
 
@@ -32,12 +32,14 @@ void SplitWatch::on_followed() {
     commit_point_when_called_.reset();
 }
 
-bool SplitWatch::tell(Instant now, Stamp mesh_time, Stamp split_at) {
-    return split_at > told_ + repeat_gap && hear(now, mesh_time, {key, static_cast<std::uint64_t>(split_at)});
+bool SplitWatch::tell(Instant now, Stamp mesh_time, Stamp split_at, const std::vector<NodeId>& rivals) {
+    return split_at > told_ + repeat_gap &&
+           hear(now, mesh_time, {split_notice_key, static_cast<std::uint64_t>(split_at), encode(rivals)});
 }
 
 bool SplitWatch::hear(Instant now, Stamp mesh_time, const Notice& notice) {
-    if (!notice.body.empty() || std::cmp_greater(notice.version, mesh_time + repeat_gap)) {
+    auto rivals = decode<std::vector<NodeId>>(notice.body);
+    if (!rivals || std::cmp_greater(notice.version, mesh_time + repeat_gap)) {
         return false;
     }
     const auto told = static_cast<Stamp>(notice.version);
@@ -45,11 +47,24 @@ bool SplitWatch::hear(Instant now, Stamp mesh_time, const Notice& notice) {
         return false;
     }
     told_ = told;
+    rivals_ = std::move(*rivals);
+    left_.clear();
     split_ = {split_since().value_or(now), now + (told + lifetime - mesh_time) * stamp_tick};
     return true;
 }
 
-bool SplitWatch::follow_order(Instant now, Stamp mesh_time, Stamp commit_point) {
+bool SplitWatch::hear_peer(NodeId peer, bool is_of_earlier_history) {
+    return std::ranges::count(rivals_, peer) > 0 &&
+           (is_of_earlier_history ? left_.erase(peer) > 0 : left_.insert(peer).second);
+}
+
+bool SplitWatch::have_rivals_left() const {
+    const auto has_left = [this](NodeId voter) { return voter == self_ || left_.contains(voter); };
+    return !rivals_.empty() && 2 * std::ranges::count_if(rivals_, has_left) >= std::ssize(rivals_);
+}
+
+bool SplitWatch::follow_order(Instant now, Stamp mesh_time, Stamp commit_point,
+                              const std::vector<NodeId>& voters) {
     if (!refusals_) {
         return false;
     }
@@ -58,12 +73,12 @@ bool SplitWatch::follow_order(Instant now, Stamp mesh_time, Stamp commit_point) 
         return false;
     }
     const Stamp stamped_before = refusals_->first + command_lead_max(refusals_->first, refusals_->first);
-    return commit_point > stamped_before && tell(now, mesh_time, commit_point);
+    return commit_point > stamped_before && tell(now, mesh_time, commit_point, voters);
 }
 
 void SplitWatch::step(Timers& timers) {
     if (split_ && timers.reached(split_->until)) {
-        gossip_store_.retire(key);
+        gossip_store_.retire(split_notice_key);
         split_.reset();
     }
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <limits>
+#include <set>
 
 #include "core/replica/gossip_store.h"
 #include "core/replica/order/timers.h"
@@ -12,23 +12,27 @@ namespace emberline::ordering {
 // that, so a notice says it to both.
 class SplitWatch {
 public:
-    // Its detail is past every view's number, so it outlasts them all.
-    static constexpr NoticeKey key{Topic::go_on, no_node,
-                                   std::uint64_t{std::numeric_limits<ViewNumber>::max()} + 1};
-
-    explicit SplitWatch(GossipStore& gossip_store) : gossip_store_(gossip_store) {}
+    SplitWatch(NodeId self, GossipStore& gossip_store, std::vector<NodeId> rivals)
+        : self_(self), gossip_store_(gossip_store), rivals_(std::move(rivals)) {}
 
     void on_refused(Stamp mesh_time);
     // A later history has called from under another key.
     void on_called(Stamp mesh_time, Stamp commit_point);
     void on_followed();
     // The mesh was split at that time. True if that is news.
-    bool tell(Instant now, Stamp mesh_time, Stamp split_at);
+    bool tell(Instant now, Stamp mesh_time, Stamp split_at, const std::vector<NodeId>& rivals);
     // True if it is news.
     bool hear(Instant now, Stamp mesh_time, const Notice& notice);
     // True if it has news.
-    bool follow_order(Instant now, Stamp mesh_time, Stamp commit_point);
+    bool follow_order(Instant now, Stamp mesh_time, Stamp commit_point, const std::vector<NodeId>& voters);
+    // True if it is news.
+    bool hear_peer(NodeId peer, bool is_of_earlier_history);
     void step(Timers& timers);
+
+    // The voters of the earlier side, when it last told of the split. None if they are unknown.
+    [[nodiscard]] const std::vector<NodeId>& rivals() const { return rivals_; }
+    // So many have since been emptied, or have come over, that the rest are no majority.
+    [[nodiscard]] bool have_rivals_left() const;
 
     // It has refused another history, and has not seen its own go on without that one since.
     [[nodiscard]] bool is_in_conflict() const { return refusals_.has_value(); }
@@ -46,7 +50,10 @@ private:
         Instant until;
     };
 
+    NodeId self_;
     GossipStore& gossip_store_;
+    std::vector<NodeId> rivals_;
+    std::set<NodeId> left_;  // of them
     std::optional<Refusals> refusals_;
     std::optional<Stamp> commit_point_when_called_;
     std::optional<Split> split_;

@@ -102,8 +102,9 @@ public:
     bool decide(const Decision& decision);
 
     [[nodiscard]] Checkpoint checkpoint() const {
-        return {committed_state_, log_.tip(), decision_, is_dead_end_};
+        return {committed_state_, log_.tip(), decision_, is_dead_end_, works_};
     }
+    void set_works(bool works) { works_ = works; }
     void set_dead_end(bool is_dead_end) { is_dead_end_ = is_dead_end; }
     // Returns the pooled commands that are in the order, and that it leapt over.
     std::vector<SkippedMessage> adopt(const Checkpoint& checkpoint);
@@ -164,6 +165,7 @@ private:
     bool forked_ = false;
     bool yields_ = false;
     bool is_dead_end_ = false;
+    bool works_ = false;
     bool has_seen_other_history_ = false;  // which does not keep it from following its own
 };
 

@@ -8,9 +8,16 @@ namespace emberline::ordering {
 namespace {
 constexpr SourceSet all_source_indexes = ~SourceSet{0};
 
-bool leads_astray(const Checkpoint& checkpoint, const View& ours) {
-    return checkpoint.is_dead_end &&
-           are_of_two_histories(checkpoint.committed_state.view.number, ours.number);
+bool lacks_sitting_of(const View& later, const View& ours) {
+    return are_two_sittings(sitting_at(later.sittings, ours.number), sitting_at(ours.sittings, ours.number));
+}
+
+// An order to go on that did not end our sitting may be a drill's, whose last card has no working order.
+bool leads_astray(const Checkpoint& checkpoint, const View& ours, bool is_provisional) {
+    const View& theirs = checkpoint.committed_state.view;
+    return are_of_two_histories(theirs.number, ours.number) &&
+           (checkpoint.is_dead_end ||
+            (!is_provisional && !checkpoint.order_works && lacks_sitting_of(theirs, ours)));
 }
 }  // namespace
 
@@ -250,8 +257,7 @@ bool Timeline::is_of_other_history(const Checkpoint& checkpoint) const {
 // That view is later, and does not come from this one. An order to go on says itself which views lead to it.
 bool Timeline::has_parted_from(const View& theirs) const {
     return theirs.number > view().number && !are_of_two_histories(theirs.number, view().number) &&
-           are_two_sittings(sitting_at(theirs.sittings, view().number),
-                            sitting_at(view().sittings, view().number));
+           lacks_sitting_of(theirs, view());
 }
 
 void Timeline::forget_history() {
@@ -280,7 +286,7 @@ std::vector<SkippedMessage> Timeline::adopt(const Checkpoint& checkpoint) {
     const View& theirs = checkpoint.committed_state.view;
     const Tally commit_point = checkpoint.committed_state.commit_point.tally;
     const auto knows = [&](const View& ours) { return theirs.number == ours.number; };
-    if (leads_astray(checkpoint, view())) {
+    if (leads_astray(checkpoint, view(), log_.is_provisional())) {
         return {};
     }
     if (log_.is_provisional() && theirs.number > view().number &&

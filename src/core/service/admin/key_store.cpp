@@ -138,7 +138,9 @@ void KeyStore::hear_answer(Instant now, const KeyAnswer& answer) {
     const OfferedWrap& offered = answer.wraps.at(config_.id);
     const bool may_be_of_those_left =
         sought_ && now < sought_->until && !answer.order_works && !is_left_behind(sought_->left, answer.view);
-    if (doubts_keys_of(now, answer.view) || may_be_of_those_left ||
+    // A stray's history can lead through this node's view, if this card is as old as the drill.
+    const bool may_be_a_strays = !answer.order_works && may_have_mesh_near_(now);
+    if (doubts_keys_of(now, answer.view) || may_be_of_those_left || may_be_a_strays ||
         (are_two_sittings(offered.sitting, sitting_) && !gives_way_to(now, answer))) {
         return;
     }
@@ -147,10 +149,11 @@ void KeyStore::hear_answer(Instant now, const KeyAnswer& answer) {
     }
 }
 
-// The sender's history does not lead through this node's view. As with logs, the mesh is the side that an
-// order to go on names, or whose order works without the other.
+// The sender's history does not lead through this node's view. As with logs, the mesh is the side whose order
+// works without the other. An order to go on may have been a drill's, so it moves only a node with no
+// history.
 bool KeyStore::gives_way_to(Instant now, const KeyAnswer& answer) {
-    if (is_left_behind(view_, answer.view)) {
+    if (is_provisional_ && is_left_behind(view_, answer.view)) {
         return true;
     }
     if (order_works_ || !answer.order_works) {

@@ -17,6 +17,10 @@ public:
     void hear(const Notice& notice);
     void follow_view(ViewNumber view, bool is_provisional);
     void follow_order(SittingName sitting, bool order_works);
+    // Under the key that this node has.
+    void ask_whether_mesh_is_near(std::function<bool(Instant)> may_be) {
+        may_have_mesh_near_ = std::move(may_be);
+    }
     void set_knows_of_split(bool knows) { knows_of_split_ = knows; }
     [[nodiscard]] std::optional<HistoryCall> take_call() { return std::exchange(call_, std::nullopt); }
     [[nodiscard]] bool lacks(const KeyPage& page) const;
@@ -79,6 +83,7 @@ private:
     ViewNumber view_ = 0;
     SittingName sitting_{};
     bool order_works_ = false;
+    std::function<bool(Instant)> may_have_mesh_near_ = [](Instant) { return false; };
     bool is_provisional_ = false;
     bool knows_of_split_ = false;
     std::optional<HistoryCall> call_;

@@ -7,11 +7,9 @@ namespace emberline {
 EventTrial::EventTrial(Events& events, const Records& records, WriteQueue& writes, Instant now)
     : events_(events), raised_("event/on-trial/", records, writes, now) {}
 
-// What was heard before an order to go on was no drill.
 bool EventTrial::has_started_over(const Membership& view) const {
     return view.number < view_ || are_two_foundings(view.lineage.founding, founding_) ||
-           (!are_of_two_histories(view.number, view_) &&
-            are_two_sittings(sitting_at(view.sittings, view_), sitting_));
+           are_two_sittings(sitting_at(view.sittings, view_), sitting_);
 }
 
 void EventTrial::follow(Instant now, const Membership& view, bool is_provisional) {

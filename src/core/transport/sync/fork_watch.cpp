@@ -21,6 +21,7 @@ constexpr Duration meeting_time = 10s;
 constexpr Duration usual_meeting_time = 2s;
 // An order that works has answered a boot with a pulse by then.
 constexpr Duration first_pulse_time = 4s;
+constexpr Duration checkpoint_wait = 30s;
 constexpr unsigned voters_hash_bits = 16;
 constexpr unsigned index_order = 12;
 constexpr unsigned seconds_order = 6;
@@ -70,6 +71,7 @@ void ForkWatch::follow_order(Instant now, Stamp mesh_time) {
             worked_ = stamped;
         }
     }
+    order_.set_works(order_works(now));
     for (auto& [node, stray] : strays_) {
         watch(now, node, stray);
     }
@@ -121,6 +123,13 @@ Duration ForkWatch::works_for(Instant now) const {
     return worked_ ? std::max(*worked_ + standstill_min - now, Duration{}) : Duration{};
 }
 
+bool ForkWatch::may_have_mesh_near(Instant now) const {
+    const Duration running = now - started_.value_or(now);
+    return order_works(now) ||
+           (latest_heard_ ? *latest_heard_ > order_.membership().number && running < checkpoint_wait
+                          : running < meeting_time);
+}
+
 bool ForkWatch::has_stray_near() const {
     return std::ranges::any_of(strays_, [](const auto& one) { return one.second.near_since.has_value(); });
 }
@@ -169,12 +178,15 @@ bool ForkWatch::shares_view(const Origin& origin) const {
     return peer(origin.node).of_view == origin.boot;
 }
 
-// A node in view 0 has no history yet. Word of a split, and keys, must cross an order to go on.
+// A node in view 0 has no history yet. Only the later of two histories can tell a drill's from its own past.
 bool ForkWatch::vouches_for(const Origin& origin) const {
     const Peer sender = peer(origin.node);
-    return !shuns(origin.node) &&
+    const Membership& view = order_.membership();
+    const bool is_of_a_drill = is_left_behind(origin.view, view.number) &&
+                               are_two_sittings(sender.sitting, sitting_at(view.sittings, sender.view));
+    return !shuns(origin.node) && !is_of_a_drill &&
            (sender.of_view == origin.boot || sender.of_sitting == origin.boot || origin.view == 0 ||
-            are_of_two_histories(origin.view, order_.membership().number));
+            is_left_behind(view.number, origin.view));
 }
 
 bool ForkWatch::is_apart(NodeId node) const {
@@ -189,6 +201,7 @@ bool ForkWatch::leads_here(const Origin& origin, std::uint64_t committed_message
 
 void ForkWatch::hear_label(Instant now, const Origin& origin) {
     const Membership& view = order_.membership();
+    latest_heard_ = std::max(latest_heard_.value_or(0), origin.view);
     Stray stray = known(origin.node);
     if (origin.badge && shares_view(origin)) {
         peers_[origin.node].of_view = origin.boot;
@@ -227,18 +240,19 @@ Match ForkWatch::compare_objection(NodeId node, const Claim& claim) {
     return match;
 }
 
+bool ForkWatch::shares_sitting(const Origin& origin, const Claim& claim) const {
+    return claim.sitting != SittingName::unknown &&
+           claim.sitting == sitting_at(order_.membership().sittings, origin.view);
+}
+
 // Only the later view knows both sittings, so the earlier learns of a difference from its objection.
 void ForkWatch::compare_sittings(const Origin& origin, const Claim& claim, Stray& stray) {
     const Membership& view = order_.membership();
-    const SittingName ours = sitting_at(view.sittings, origin.view);
-    const bool is_same = claim.sitting == ours && ours != SittingName::unknown;
-    if (is_same && view.number > 0) {
-        peers_[origin.node].of_sitting = origin.boot;
-    }
     const auto differs = [&](ViewNumber at, SittingName sitting) {
         return at <= view.number && are_two_sittings(sitting, sitting_at(view.sittings, at));
     };
-    const bool is_moot = is_same || yields_ || claim.sitting == SittingName::unknown || shares_view(origin);
+    const bool is_moot = shares_sitting(origin, claim) || yields_ || claim.sitting == SittingName::unknown ||
+                         shares_view(origin);
     if (!is_moot && (differs(origin.view, claim.sitting) ||
                      (claim.objection && differs(claim.objection->view, claim.objection->sitting)))) {
         stray.has_other_sitting = true;
@@ -288,6 +302,11 @@ void ForkWatch::compare_logs(Instant now, const Origin& origin, const Claim& cla
 void ForkWatch::hear_claim(Instant now, const Origin& origin, const Claim& claim) {
     Stray stray = known(origin.node);
     peers_[origin.node].view = origin.view;
+    peers_[origin.node].sitting = claim.sitting;
+    order_.hear_view_of(origin.node, origin.view);
+    if (shares_sitting(origin, claim) && order_.membership().number > 0) {
+        peers_[origin.node].of_sitting = origin.boot;
+    }
     stray.tip = claim.tip.index;
     stray.has_same_voters = claim.objection && claim.objection->voters == hash_of_voters(order_.membership());
     stray.has_other_founding = are_two_foundings(claim.founding, order_.membership().lineage.founding);

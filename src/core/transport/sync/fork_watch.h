@@ -59,6 +59,8 @@ public:
 
     // This node's own has moved lately.
     [[nodiscard]] bool order_works(Instant now) const { return works_for(now) > Duration{}; }
+    // Its order works, or it has just started and has yet to hear its neighbours and reach their view.
+    [[nodiscard]] bool may_have_mesh_near(Instant now) const;
     // By the frame's own badge. With none, its sender's boot must have shown one of ours before.
     [[nodiscard]] bool shares_view(const Origin& origin) const;
     // Its sender is in the view that this node has just left by a decision, and has not got further in it.
@@ -76,6 +78,7 @@ private:
         std::optional<BootId> of_view;     // the last boot that was seen in a view of this node's
         std::optional<BootId> of_sitting;  // likewise
         ViewNumber view = 0;               // of its last claim
+        SittingName sitting{};             // likewise
     };
 
     struct Stray {
@@ -108,6 +111,7 @@ private:
     void update(Instant now, NodeId node, Stray stray);
     [[nodiscard]] Match compare(NodeId node, LogPosition theirs) const;
     [[nodiscard]] Match compare_objection(NodeId node, const Claim& claim);
+    [[nodiscard]] bool shares_sitting(const Origin& origin, const Claim& claim) const;
     void compare_sittings(const Origin& origin, const Claim& claim, Stray& stray);
     void set_yielding(bool yields);
     void compare_logs(Instant now, const Origin& origin, const Claim& claim, Stray& stray);
@@ -126,6 +130,7 @@ private:
     Passage present_;
     Passage former_;
     Tally commit_point_;
+    std::optional<ViewNumber> latest_heard_;
     std::optional<Instant> started_;
     std::optional<Instant> first_moved_;
     std::optional<Instant> worked_;
