@@ -91,6 +91,7 @@ bool was_ever_retired(const AdminHistory& history, NodeId id) {
 void enrol_unit(const Unit& unit, Register& known) {
     const bool is_new = !known.roles.contains(unit.id) || known.untold.added.contains(unit.id);
     (is_new ? known.untold.added : known.untold.replaced).insert(unit.id);
+    const bool is_first = !known.roles.contains(unit.id) || known.retired.contains(unit.id);
     if (known.retired.erase(unit.id) > 0) {
         known.returning.insert(unit.id);
     }
@@ -98,6 +99,9 @@ void enrol_unit(const Unit& unit, Register& known) {
         known.is_founding_unit(unit.id) && !was_ever_retired(known.history, unit.id);
     const auto label = has_founding_label ? std::nullopt : std::optional{known.names.label_of(unit.id)};
     enrol(unit.id, unit.role, label, fresh_number(), known.authority, known.roles, known.history);
+    if (is_first) {
+        known.first_enrolments[unit.id] = known.history.enrolments.at(unit.id);
+    }
 }
 
 // An earlier release gave a console no pair keys for later units, and it can check no receipt without one.

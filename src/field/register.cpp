@@ -112,6 +112,9 @@ Register read_register(const std::filesystem::path& folder, const Authority& if_
         result.mesh.config.roster = document.at("founding").at("ids").get<std::vector<NodeId>>();
         result.retired = document.at("retired").get<std::set<NodeId>>();
         result.returning = document.value("returning", std::set<NodeId>{});
+        for (const auto& [id, hex] : document.value("first_enrolments", std::map<NodeId, std::string>{})) {
+            result.first_enrolments[id] = bytes_from_hex(hex);
+        }
         result.renews_consoles = document.at("renews_consoles");
         for (const auto& [name, ids] : untold_fields) {
             result.untold.*ids = document.at("untold").at(name).get<std::set<NodeId>>();
@@ -147,6 +150,9 @@ void RegisterLock::write(const Register& known, std::string_view file) const {
     document["founding"]["ids"] = known.mesh.config.roster;
     document["retired"] = known.retired;
     document["returning"] = known.returning;
+    for (const auto& [id, enrolment] : known.first_enrolments) {
+        document["first_enrolments"].push_back({id, key_to_hex(enrolment)});
+    }
     document["renews_consoles"] = known.renews_consoles;
     for (const auto& [name, ids] : untold_fields) {
         document["untold"][name] = known.untold.*ids;

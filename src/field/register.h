@@ -30,6 +30,8 @@ struct Register {
     std::set<NodeId> retired;
     std::set<NodeId>
         returning;  // retired ids with a new bundle, which the mesh is not known to have enrolled
+    // The enrolment of the first bundle since each id was added or retired. A later bundle may be a spare.
+    std::map<NodeId, Bytes> first_enrolments;
     bool renews_consoles = false;  // it is of an earlier release, whose consoles may lack pair keys
     UntoldBundles untold;
 

@@ -164,14 +164,20 @@ std::vector<Bytes> lost_enrolments(const MeshRecords& records, const Register& k
         // If it displaces no unit, its zones can await it before it comes on. A spare for a retired id is a
         // reader by then.
         const bool is_retired = roster.holder(id).is_retired;
-        // Of two bundles, the later may be the spare.
+        // Of two bundles, the later may be the spare. It displaces the first if it does come on.
         const bool is_only_bundle = generation == roster.holder(id).incarnation.generation + 1;
-        const bool is_new_member =
-            is_only_bundle && !roster.lists(id) && !known.names.label_of(id).zones.empty();
-        if (((was_seen && !is_retired) || is_new_member) && roster.would_count(enrolment)) {
+        const bool is_new_member = !roster.lists(id) && !known.names.label_of(id).zones.empty();
+        const auto first = known.first_enrolments.find(id);
+        if ((was_seen && !is_retired) || (is_new_member && is_only_bundle)) {
             lost.push_back(bytes);
+        } else if (is_new_member && first != known.first_enrolments.end()) {
+            lost.push_back(first->second);
         }
     }
+    std::erase_if(lost, [&](const Bytes& bytes) {
+        const std::optional<Enrolment> enrolment = read_order_as<Enrolment>(bytes);
+        return !enrolment || !roster.would_count(*enrolment);
+    });
     return lost;
 }
 

@@ -28,11 +28,3 @@ def test_an_inbox_gives_a_late_signed_close_though_another_command_has_followed_
 def test_a_retirement_alone_takes_the_key_from_its_unit(field):  # noqa: F811
     field.change("--retire", field.gate.id)
     promise(field.base.status()["orders"]["key"] > 0)
-
-
-def test_a_retired_id_is_awaited_though_it_has_had_two_bundles(field):  # noqa: F811
-    field.change("--retire", field.gate.id)
-    field.provision("--replace", field.gate.id, "--unawaited", code=4)
-    field.provision("--replace", field.gate.id, "--unawaited", code=4)
-    field.mesh.spawn("provision", "roster.csv", "--data", field.base.data).wait()
-    promise(len(field.base.send("close", targets="zone:north")["receipts"]) == 2)

@@ -7,7 +7,7 @@ from typing import Any
 
 import pytest
 from live_mesh import LiveMesh, LiveNode, eventually
-from test_roster_changes import Cli, Field, field
+from test_roster_changes import MACED, Cli, Field, field, reached
 
 __all__ = ["field"]
 
@@ -64,13 +64,22 @@ def test_one_that_was_replaced_with_no_console_is_pending(lone_console: LiveNode
     assert awaited_in_north(lone_console) == [2, 3]
 
 
-def test_its_spare_is_not_enrolled_in_its_place(lone_console: LiveNode, change: Cli, cli: Cli) -> None:
-    change(NORTH, lone_console)
-    change(NORTH, lone_console, "--retire", 2)
-    for _ in "unit", "spare":
-        cli("provision", "site.csv", "--replace", 2, "--unawaited", code=4)
-    assert change(NORTH, lone_console, "--json", code=4)["pending"] == [2]
-    assert lone_console.call("GET", "/v1/orders").json["enrolments"] == []
+@pytest.mark.parametrize("used", [["unit", "spare"], ["spare"]])
+def test_its_spare_is_not_enrolled_in_its_place(field: Field, used: list[str]) -> None:
+    field.change("--retire", field.gate.id)
+    bundle = field.folder / str(field.gate.id)
+    for name in "unit", "spare":
+        field.provision("--replace", field.gate.id, "--unawaited", code=4)
+        shutil.copytree(bundle, field.mesh.folder / name)
+    assert field.change()["pending"] == []
+    assert len(field.base.send("close", targets="zone:north")["receipts"]) == 2
+    for name in used:
+        field.gate.kill()
+        shutil.copytree(field.mesh.folder / name, bundle, dirs_exist_ok=True)
+        field.switch_on(field.gate)
+        field.await_enrolment(field.gate)
+        assert field.gate.id in reached(field.base, "zone:north")
+        assert reached(field.base, field.gate.id, MACED) == [field.gate.id]
 
 
 def test_a_retirement_ends_a_spare_that_the_register_has_forgotten(field: Field) -> None:
