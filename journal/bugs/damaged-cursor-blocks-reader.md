@@ -9,6 +9,6 @@ With it damaged at all five nodes the gate never closed, but [the order had stop
 
 This was first rejected, since the lost entry may be one that a stolen unit put before that message with the same stamp. Other nodes then call the message `forged`, and this one `authenticated`. But its console did sign it, and such a thief can split the log anyway.
 
-**Left.** A cursor inside a pack stays stuck. The pack's one signature covers the lost entry, so nothing can prove the rest.
+**Left.** A cursor inside a pack stays stuck. The pack's one signature covers the lost entry, so nothing can prove the rest. Handing it over as unproven would make a reader pass a true "close" by for good, which a neighbour may yet bring. `test_also_if_that_entry_shares_its_signature…` is expected to fail.
 
 **Test.** `test_a_reader_goes_on_from_an_entry_that_no_node_can_refill`.

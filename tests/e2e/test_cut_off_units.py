@@ -1,19 +1,25 @@
 """What still works at units that no whole mesh is left to help."""
 
 import sqlite3
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 from live_mesh import PATIENCE_S, LiveMesh, LiveNode, eventually
+from open_bug import open_bug, promise
+
+
+def lose_entry(node: LiveNode, index: int) -> None:
+    node.stop()
+    with closing(sqlite3.connect(node.data / "node.db")) as database, database:
+        database.execute("DELETE FROM entries WHERE rowid = ?", [index])
+    node.start()
 
 
 def test_a_reader_goes_on_from_an_entry_that_no_node_can_refill(lone_console: LiveNode) -> None:
     for text in (b"open", b"close", b"later"):
         lone_console.send(text, wait="delivered")
     cursor, *rest = lone_console.log(3)
-    lone_console.stop()
-    with closing(sqlite3.connect(lone_console.data / "node.db")) as database, database:
-        database.execute("DELETE FROM entries WHERE rowid = 1")
-    lone_console.start()
+    lose_entry(lone_console, 1)
 
     def read_after(entry_hash: str):
         return lone_console.call("GET", "/v1/log", stale="true", after_hash=entry_hash, **{"from": 2})
@@ -22,6 +28,19 @@ def test_a_reader_goes_on_from_an_entry_that_no_node_can_refill(lone_console: Li
     assert answer.status == 200
     assert [(one["hash"], one["verdict"]) for one in answer.lines] == [(one["hash"], "applies") for one in rest]
     assert read_after(rest[0]["hash"]).status == 503
+
+
+@open_bug
+def test_also_if_that_entry_shares_its_signature_with_the_next(lone_console: LiveNode) -> None:
+    def packed() -> list[dict]:
+        with ThreadPoolExecutor(16) as pool:
+            last = max(pool.map(lambda _: lone_console.send(b"close", wait="delivered")["index"], range(16)))
+        return [entry for entry in lone_console.log(last) if entry["proof"] == "in_pack"]
+
+    read = eventually(packed)[0]
+    lone_console.send(b"later", wait="delivered")
+    lose_entry(lone_console, read["index"])
+    promise(lone_console.call("GET", "/v1/log", stale="true", after=read["cursor"]).status == 200)
 
 
 def test_an_event_reaches_a_dropped_console_beside_it_while_the_order_stands(mesh: LiveMesh) -> None:

@@ -11,13 +11,14 @@ from pathlib import Path
 
 import pytest
 from live_mesh import eventually
+from test_cut_off_units import lose_entry
 from test_roster_changes import Field
 
 
 class Gate:
-    def __init__(self, mesh, script):
+    def __init__(self, mesh, script, node=None):
         self.mesh, self.script = mesh, script
-        self.node = mesh.relays[0]
+        self.node = node or mesh.relays[0]
         self.state = mesh.folder / "gate.json"
         self.moves_file = mesh.folder / "moves"
         self.moves_file.touch()
@@ -364,3 +365,15 @@ def test_a_boot_repeats_an_open_only_until_its_expiry(gate, expiry_s, moves):
     reboot(gate)
     eventually(lambda: gate.node.log(1, start=opening.json["index"])[0]["age_min_s"] > 60)
     assert moves_once_settled(gate) == ["close", *moves]
+
+
+def test_a_damaged_entry_that_it_has_read_holds_up_no_later_close(lone_console, repository):
+    gate = Gate(lone_console.mesh, repository / "examples/gate/gate.py", lone_console)
+    gate.start()
+    opening = lone_console.send(b"open *=600", targets=lone_console.id, wait="delivered")
+    eventually(lambda: gate.saved.exists() and json.loads(gate.saved.read_text())["commands"])
+    gate.kill()
+    lone_console.send(b"close", targets=lone_console.id, wait="delivered")
+    lose_entry(lone_console, opening["index"])
+    gate.start()
+    assert eventually(gate.moves) == ["close"]

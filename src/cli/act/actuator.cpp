@@ -290,7 +290,9 @@ bool Actuator::read_again(const Inbox& inbox, const InboxReading& reading, Pendi
         command.cursor = copy->cursor;
     }
     const bool may_read = !command.cursor.empty() && command.index >= inbox.view.first_index;
-    if (auto again = may_read ? inbox.read_again(command.cursor) : std::nullopt) {
+    const bool is_followed =
+        !state_.has_gone_back && (!reading.commands.empty() || command.index < state_.commands.back().index);
+    if (auto again = may_read ? inbox.read_again(command, is_followed) : std::nullopt) {
         if (command.index <= inbox.view.inherited && command.seen.applies) {
             again->seen.is_proven = again->seen.applies = true;
         }

@@ -146,8 +146,14 @@ std::vector<std::string> Inbox::claimants(std::string_view payload) const {
     return names;
 }
 
-std::optional<Pending> Inbox::read_again(const std::string& cursor) const {
-    const ApiReply reply = node("GET", "/v1/log?stale=true&limit=1&from=" + url_encoded(cursor));
+std::optional<Pending> Inbox::read_again(Pending command, bool is_followed) const {
+    const ApiReply reply = node("GET", "/v1/log?stale=true&limit=1&from=" + url_encoded(command.cursor));
+    if (is_followed && reply.is_refusal("refilling")) {
+        Sighting& seen = command.seen;
+        seen.since_stamp_s = seen.age_max_s = std::nullopt;
+        seen.expiry = seen.expiry == Expiry::expired ? Expiry::expired : Expiry::unknown;
+        return command;
+    }
     return is_given_up(reply) ? std::nullopt : pending_of(Json(lines_of(reply)).at(0), *this);
 }
 

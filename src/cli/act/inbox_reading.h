@@ -54,7 +54,8 @@ struct Inbox {
     // Both give nothing if the node has given up the history, or the mesh, of that cursor.
     // An empty one is the log's start.
     [[nodiscard]] std::optional<InboxReading> read_after(const std::string& cursor) const;
-    [[nodiscard]] std::optional<Pending> read_again(const std::string& cursor) const;
+    // A damaged entry must not hold up a command that follows it, so its times then only become unknown.
+    [[nodiscard]] std::optional<Pending> read_again(Pending command, bool is_followed) const;
 };
 
 }  // namespace emberline::act

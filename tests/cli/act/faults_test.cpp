@@ -134,6 +134,36 @@ TEST(Gate, AnOpenWaitsAgainAfterItsNodeWasFrozen) {
     EXPECT_THAT(gate.moves, IsEmpty());
 }
 
+TEST(Gate, ADamagedEntryThatItHasReadHoldsUpNoLaterClose) {
+    for (const std::string first : {"open", "open *=600", "close *=600"}) {
+        UnitRig gate;
+        gate.add(first);
+        gate.step();
+        gate.moves.clear();
+        gate.damaged = 1;
+        gate.status["caught_up"] = false;
+        gate.reboot();
+        EXPECT_THROW(gate.step(), CommandFailure);
+        gate.add("close");
+        gate.step_at({1, 10, 30, 700});
+        EXPECT_EQ(gate.moves, Words{"close"}) << first;
+    }
+}
+
+TEST(Gate, NorDoesItOpenForThatEntryUntilItIsRefilled) {
+    UnitRig gate;
+    gate.add("open");
+    gate.add("close *=600");
+    gate.step();
+    gate.damaged = 1;
+    gate.reboot();
+    gate.step_at({0, 6, 15});
+    EXPECT_EQ(gate.moves, Words{"open"});
+    gate.damaged.reset();
+    gate.step_at({16, 22});
+    EXPECT_EQ(gate.moves, (Words{"open", "open"}));
+}
+
 TEST(Gate, AnswersHundredsOfMissedCommands) {
     UnitRig gate;
     for (int sent = 0; sent < 300; ++sent) {

@@ -103,6 +103,7 @@ public:
         "voters": [1, 2, 3], "radio": {"neighbours": 3, "slowdown": 1}})");
     std::vector<Json> log;
     Json newest_skipped;
+    std::optional<LogIndex> damaged;
     std::string history = "a";
     std::string boot = "first";
     std::string node_run = "first";
@@ -191,6 +192,9 @@ private:
         }
         if (const std::string from = option(target, "from"); !from.empty()) {
             const std::optional<std::size_t> index = index_of(from);
+            if (damaged && index == damaged) {
+                return {.status = 503, .body = R"({"error": "refilling"})"};
+            }
             ++entries_read;
             return index ? ApiReply{.status = 200, .body = shown(log[*index - 1]).dump()} : other_history();
         }
