@@ -118,7 +118,7 @@ def test_a_kill_in_mid_move_ends_the_actuator_and_leaves_the_position_unknown(ga
     gate.kill()
     eventually(lambda: subprocess.run(["grep", "-qs", "sleep", motor]).returncode)
     gate.start("--open-within", 0)
-    assert receipt_of(gate, opening) == "too old"
+    assert receipt_of(gate, opening) == "interrupted"
     assert json.loads(gate.saved.read_text())["position"] == "unknown"
 
 

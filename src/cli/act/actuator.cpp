@@ -94,7 +94,7 @@ Actuator::Actuator(Topic topic, std::optional<double> late_max_s, TopicState sav
         command.is_safe = is_safe(command);
         command.first_seen_s = command.since_s = around_.now_s();
         command.keeps_time = true;
-        command.may_have_happened |= state_.topic.once && command.cursor == interrupted_;
+        command.may_have_happened |= !command.moved_in && command.cursor == interrupted_;
         if (command.cursor.empty()) {
             command.seen.expiry = Expiry::live;  // 3.0.0 kept the cursor of any last move that had an expiry
         }
@@ -557,7 +557,7 @@ void Actuator::plan_for(Pending& command, Fate::Kind kind) {
         is_imminent = -*late_s < saves_ahead * save_s_;
     }
     // A slow card must not make it late. A restart that still finds it early knows that it has not happened.
-    if (state_.topic.once && !command.is_safe && is_imminent) {
+    if (!command.is_safe && is_imminent) {
         state_.begun = command.cursor;
     }
     const bool is_held = kind == Fate::Kind::held;

@@ -98,7 +98,7 @@ Ruling rule_on_unsafe(const Pending& command, const Situation& now) {
         return {Ruling::Kind::refused, "off the roster since"};
     }
     const Ruling ruling = rule_on_time(command, now);
-    return ruling.kind == Ruling::Kind::good && command.may_have_happened
+    return ruling.kind == Ruling::Kind::good && now.once && command.may_have_happened
                ? Ruling{Ruling::Kind::refused, interrupted}
                : ruling;
 }

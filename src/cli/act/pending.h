@@ -39,7 +39,7 @@ struct Pending {
     Request request;
     bool is_timely = false;               // it came before its expiry
     bool may_be_outdated = false;         // by a move of which the record is gone
-    bool may_have_happened = false;       // an event, of which the outcome is not on record
+    bool may_have_happened = false;       // and its outcome is not on record
     std::optional<std::string> moved_in;  // the boot in which the program last ran for it
     LogIndex read_through = 0;            // the newest command to the unit that was read as it waited
 

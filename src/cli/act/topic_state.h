@@ -35,7 +35,7 @@ struct TopicState {
     std::vector<Report> owed;                            // oldest first
     std::string position = unknown_position;
     std::string timely;  // from 3.0.0: the cursor of a command that came before its expiry, and may be unread
-    std::string begun;   // the cursor of an event which may have happened
+    std::string begun;   // the cursor of an unsafe move which may have happened
 
     [[nodiscard]] std::optional<bool> was_done(const std::string& cursor) const;
 };

@@ -481,8 +481,26 @@ TEST(Gate, AMoveThatWasCutShortAndIsNotRepeatedLeavesThePositionUnknown) {
     kill_at(gate, "run");
     gate.log[1].update(expired);
     gate.step();
-    EXPECT_EQ(gate.reports, (Words{"1 done", "2 too old"}));
+    EXPECT_EQ(gate.reports, (Words{"1 done", "2 interrupted"}));
     EXPECT_EQ(gate.state, "unknown");
+}
+
+TEST(Gate, AnOpenThatWasCutShortIsFinishedOrSaysThatItMayHaveMoved) {
+    for (const bool is_followed : {false, true}) {
+        UnitRig gate;
+        gate.add("open");
+        kill_at(gate, "run");
+        gate.restart();
+        if (is_followed) {
+            gate.add("close");
+        }
+        gate.step();
+        EXPECT_EQ(gate.reports, (is_followed ? Words{"2 done", "1 interrupted"} : Words{"1 done"}));
+        gate.reboot();
+        gate.step_at({0, 6});
+        const std::string last = is_followed ? "close" : "open";
+        EXPECT_EQ(gate.moves, (Words{"open", last, last}));
+    }
 }
 
 TEST(Gate, AFullCardStopsNoMoveAndRepeatsNone) {
