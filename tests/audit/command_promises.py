@@ -116,11 +116,12 @@ def final_states_stay(history: History) -> Findings:
 
 
 def reached_by_newer_urgent(history: History, event: Event) -> set[int]:
-    """The units at which the log has a newer urgent command of the same console, which this one must not follow."""
+    """The units at which a retry has logged a newer urgent command of its console, which this must not follow."""
     name, console = event["body"]["command"], event["node"]
     asked = history.first_ask(name)
     # Otherwise the older one goes first.
-    if not (history.rebooted(console, asked["began"], event["t"]) or history.disk_changed(console, until=event["t"])):
+    meanwhile = console, asked["began"], event["t"]
+    if not (history.rebooted(*meanwhile) or history.disk_changed(*meanwhile)):
         return set()
 
     def came_first(told: Event) -> bool:
@@ -131,7 +132,8 @@ def reached_by_newer_urgent(history: History, event: Event) -> set[int]:
     older = {told["body"]["command"] for told in history.statements if precedes(told, asked) or came_first(told)}
     newer = (other for other, command in history.commands.items()
              if command["urgent"] and command["console"] == console and other in history.index_of
-             and other not in older | {name} and history.first_ask(other)["began"] <= event["t"])
+             and other not in older | {name} and history.first_ask(other)["began"] <= event["t"]
+             and sum(ask["began"] <= event["t"] for ask in history.asks[other]) > 1)
     return {unit for other in newer for unit in history.reached(history.log[history.index_of[other]])}
 
 
@@ -149,7 +151,9 @@ def nothing_is_dropped_without_cause(history: History) -> Findings:
         command, began = history.commands[body["command"]], history.first_ask(body["command"])["began"]
         if command["urgent"] or not targets:
             rival = history.commands[by_ticket.get((console, body["cancelled_by"]), body["command"])]
-            return bool(targets and rival["urgent"]) and set(targets) <= reached_by_newer_urgent(history, event)
+            lost = set(targets) & reached_by_newer_urgent(history, event)
+            # A command with a condition goes to all of its targets, or to none.
+            return bool(lost and rival["urgent"]) and (lost == set(targets) or command["if_quiet_since"] is not None)
         taken = urgent_targets(event)
         if body["cancelled_by"] is None:  # It has not been given up, or not yet.
             return body["state"] not in DROPPED and set(targets) <= taken

@@ -487,19 +487,38 @@ def test_an_earlier_change_of_disk_is_no_cause_to_drop_a_later_command(answer: d
     assert "nothing is dropped without cause" in story.broken()
 
 
-@pytest.mark.parametrize("flaw", [None, "routine", "unlogged", "other target", "no restart", "routine canceller"])
+@pytest.mark.parametrize("flaw", [None, "routine", "unlogged", "other target", "no restart", "routine canceller",
+                                  "no retry", "earlier change of disk"])
 def test_an_urgent_command_loses_a_target_only_to_a_newer_one_in_the_log(flaw):
     story = Story()
+    if flaw == "earlier change of disk":
+        story.add("disk", node=1, change="rollback")
     story.submit("older", 6, urgent=True, wait="queued", state="queued")
-    if flaw != "no restart":
+    if flaw not in ("no restart", "earlier change of disk"):
         story.add("boot", node=1)
     story.submit("newer", 7, urgent=flaw != "routine", wait="queued", state="queued")
+    if flaw != "no retry":
+        story.answer("newer", 7, wait="queued", state="queued")
     if flaw != "unlogged":
         story.append_everywhere("newer")
         story.edit_entries("newer", targets=[3 if flaw == "other target" else 2])
     story.answer("older", 6, status=409, error="unsent", state="unsent", receipt="cancelled",
                  cancelled_by=1 if flaw == "routine canceller" else None)
     assert ("nothing is dropped without cause" in story.broken()) == bool(flaw)
+
+
+@pytest.mark.parametrize("condition", [None, 3])
+def test_only_a_condition_costs_an_urgent_command_its_other_targets_too(condition):
+    story = Story()
+    story.command("older", urgent=True, targets=[2, 3], if_quiet_since=condition)
+    story.answer("older", 6, wait="queued", state="queued")
+    story.add("boot", node=1)
+    story.submit("newer", 7, urgent=True, wait="queued", state="queued")
+    story.answer("newer", 7, wait="queued", state="queued")
+    story.append_everywhere("newer")
+    story.answer("older", 6, status=409, error="unsent", state="unsent",
+                 receipts=[{"target": target, "state": "cancelled", "name": "point"} for target in (2, 3)])
+    assert ("nothing is dropped without cause" in story.broken()) == (condition is None)
 
 
 def test_a_retry_on_a_wiped_disk_may_send_what_had_expired():

@@ -13,6 +13,7 @@ from collections import Counter, defaultdict
 from datetime import datetime
 
 INF = float("inf")
+SIZES_WITH_TWO_TAGS = range(180, 228)  # Such a command's key is named in its long form and its short one.
 KEYS_IN_ENTRY_MAX = 64
 RECONNECT_S = 2
 ROUND_TRIP_S = 5
@@ -177,14 +178,17 @@ class Judge:
             c for c in self.commands.values()
             if c["console"] == entry["console"] and self.began(c) < self.seen[entry["index"]]
         ]
-        urgent = sum("urgent" in c["query"] and "targets" in c["query"] for c in own)
+        urgent = [c for c in own if "urgent" in c["query"] and "targets" in c["query"]]
         if entry["digest"] in self.by_digest or self.targets(entry) or not urgent:
             return False
         if entry.get("order") == "countermand":
             sent = [e for e in self.log.values() if e.get("order") == "countermand" and e["index"] <= entry["index"]]
-            return entry["proof"] != "none" and sum(e["console"] == entry["console"] for e in sent) <= urgent
+            without_entry = sum(not self.entry_of(c) or len({t["disk"] for t in c["tries"]}) > 1 for c in urgent)
+            return entry["proof"] != "none" and sum(e["console"] == entry["console"] for e in sent) <= without_entry
         lacking = sum(
-            "targets" in c["query"] and (self.entry_of(c) or {"index": INF})["index"] > entry["index"] for c in own
+            2 if c["size"] in SIZES_WITH_TWO_TAGS else 1 for c in own
+            if {"targets", "retry_key"} <= c["query"].keys()
+            and (self.entry_of(c) or {"index": INF})["index"] > entry["index"]
         )
         return entry.get("order") == "keys" and lacking > KEYS_IN_ENTRY_MAX
 
@@ -620,7 +624,9 @@ class Judge:
     def check_overtaking(self, older, entry, rivals):
         tries, frozen = older["tries"], self.spells(older["console"], "frozen", ["thawed"])
         for urgent in rivals:
-            other, began = self.entry_of(urgent), self.began(urgent) - urgent["query"].get("waited_s", 0)
+            other, began = self.entry_of(urgent), self.began(urgent)
+            # By as much as the urgent one claims the longer wait, the order of arrival is in doubt.
+            began -= max(urgent["query"].get("waited_s", 0) - older["query"].get("waited_s", 0), 0)
             if not other or not self.targets(other) & self.targets(entry):
                 continue
 
