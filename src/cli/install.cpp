@@ -8,8 +8,10 @@
 #include "bundle/installation_nonce.h"
 #include "cli/commands.h"
 #include "cli/operate/log_file.h"
+#include "cli/operate/stopped_node.h"
 #include "core/base/names.h"
 #include "core/base/require.h"
+#include "core/service/event/saved_events.h"
 #include "core/service/read/transfer.h"
 #include "field/provision.h"
 
@@ -115,6 +117,43 @@ void require_none_lost_elsewhere(const InstallOptions& options, const std::files
     }
 }
 
+// The events that still wait in `former`, a folder of the mesh before, go on waiting in the successor's.
+void pass_events_on(const InstallOptions& options, const std::filesystem::path& former,
+                    const std::optional<std::filesystem::path>& data, Output& output) {
+    const Bundle next = read_bundle(options.source);
+    const std::optional<Seal> seal = read_seal_copy(former);
+    if (!seal || seal->mesh != next.predecessor) {
+        return;
+    }
+    Store store{former, seal->mesh, seal->node};
+    const Records records = store.recover().records;
+    WriteQueue never_saved;
+    const SavedEvents waiting{own_events_prefix, records, never_saved, {}};
+    if (waiting.items().empty()) {
+        return;
+    }
+    WriteBatch carried;
+    WriteBatch erased;
+    std::vector<std::string> texts;
+    for (const auto& [number, item] : waiting.items()) {
+        const std::string key = own_events_prefix + std::to_string(number);
+        carried.records[key] = records.at(key);
+        erased.records[key] = std::nullopt;
+        texts.push_back(in_quotes(item.event.text));
+    }
+    const bool is_carried = data && seal->node == next.config.id;
+    if (is_carried) {
+        StoppedNode folder{options.folder, *data};
+        folder.install();
+        folder.store.write(carried);
+        store.write(erased);
+    }
+    output.note(fmt::format("No console is known to have these events of this unit: {}. {}",
+                            fmt::join(texts, ", "),
+                            is_carried ? "It will send them in the successor."
+                                       : "IT CANNOT SEND THEM from another folder or id: post them again."));
+}
+
 ExitCode run_install(const InstallOptions& options, Output& output) {
     require_whole_bundle(options.source);
     const auto data = weakly_canonical((absolute(options.folder) / ".." / "data").lexically_normal());
@@ -126,6 +165,7 @@ ExitCode run_install(const InstallOptions& options, Output& output) {
             require_no_lost_entries(options, earlier, output);
         }
     }
+    const std::filesystem::path last_data = last_data_folder(options.folder).value_or(data);
     const auto kept_data = predecessor ? keep_other_data(data, *predecessor) : std::nullopt;
     const std::optional<std::filesystem::path> kept = keep_other_bundle(options.source, options.folder);
     if (kept) {
@@ -141,6 +181,14 @@ ExitCode run_install(const InstallOptions& options, Output& output) {
                                 printable(kept_data->string())));
     }
     const Bundle bundle = install_bundle(options.source, options.folder);
+    if (bundle.predecessor && !read_seal_copy(data)) {
+        for (const std::filesystem::path& former : kept_data_folders(data)) {
+            pass_events_on(options, former, data, output);
+        }
+    }
+    if (bundle.predecessor && kept) {
+        pass_events_on(options, last_data, std::nullopt, output);
+    }
     if (const Bundle offered = read_bundle(options.source);
         offered.api_token != bundle.api_token || offered.read_token != bundle.read_token) {
         output.note(

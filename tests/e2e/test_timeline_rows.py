@@ -33,3 +33,20 @@ def test_a_change_of_the_roster_keeps_the_names_of_its_time(field, run):  # noqa
     run("timeline", field.base.data, "--out", "all.csv")
     assert cells(rows_of(field.mesh.folder / "all.csv"), "roster", "targets") == [
         ("east-gate",), ("west-gate, east-gate",), ("old-gate, new-gate",)]
+
+
+def test_a_spare_brings_no_old_name_or_zone_into_force(field, run):  # noqa: F811
+    field.rows[8] = "gate,new-gate,north"
+    field.provision("--unawaited", code=4)
+    field.switch_on(field.new)
+    field.await_enrolment(field.new)
+    field.change("--replace", 8)
+    field.rows[8] = "gate,school,south"
+    field.change("--rename")
+    field.new.kill()
+    field.switch_on(field.new)
+    field.await_enrolment(field.new)
+    field.base.send("end", wait="delivered")
+    run("timeline", field.base.data, "--out", "all.csv")
+    first, *_, last = cells(rows_of(field.mesh.folder / "all.csv"), "roster", "text")
+    assert first + last == ("a new unit is node 8; node 8 is new-gate, in north", "a new unit is node 8")

@@ -220,6 +220,39 @@ def test_the_logbook_of_a_console_that_has_not_caught_up_is_not_called_complete(
     assert not json.loads(run("log", "export", "a.logbook", "--data", console.data, "--json").stdout).get("complete")
 
 
+def test_nor_is_an_export_at_one_that_is_cut_off(mesh, run):
+    console = mesh.consoles[0]
+    console.send("early", wait="delivered")
+    for node in mesh.nodes[1:]:
+        node.kill()
+    eventually(lambda: console.status()["cut_off"])
+    export = run("log", "export", "log.csv", "--data", console.data, "--json")
+    assert (export.returncode, json.loads(export.stdout)["complete"]) == (4, False)
+    assert "may go on after entry 1" in gaps_of(run, console.data)
+
+
+def test_an_event_that_waits_at_a_unit_reaches_the_successors_console(make_mesh, cli):
+    mesh = make_mesh(consoles=1, relays=1)
+    console, sensor = mesh.nodes
+    sensor.bundle, sensor.data = shutil.copytree(sensor.bundle, mesh.folder / "unit/bundle"), mesh.folder / "unit/data"
+    mesh.start()
+    sensor.log(console.send("close", wait="delivered")["index"])
+    old_mesh = console.status()["mesh"]
+    console.stop()
+    assert sensor.call("POST", "/v1/events", "fire").status == 200
+    sensor.stop()
+    cli("successor", "nodes.csv", "--out", "heirs", "--bundle", sensor.bundle, "--data", sensor.data,
+        "--abandon-mesh", old_mesh)
+    assert "fire" in cli("install", "heirs/2", "--to", sensor.bundle).stderr
+    assert "fire" not in cli("install", "heirs/2", "--to", sensor.bundle).stderr
+    console.bundle, console.data = mesh.folder / "heirs/1", mesh.folder / "data/heir"
+    for node in mesh.nodes:
+        cli("log", "import", "heirs/inherited-log.jsonl", "--bundle", node.bundle, "--data", node.data)
+    mesh.start()
+    [event] = eventually(lambda: console.call("GET", "/v1/events").lines)
+    assert (event["node"], event["text"]) == (2, "fire")
+
+
 def gaps_of(run, *logbooks):
     return " ".join(json.loads(run("timeline", *logbooks, "--out", f"{uuid.uuid4()}.csv", "--json").stdout)["gaps"])
 

@@ -144,6 +144,9 @@ void note_what_is_missing(const LogExtent& extent, const LogRange& range, Output
         output.note(
             fmt::format("This node was started at index {}, and lacks all earlier entries.", extent.first));
     }
+    if (extent.is_out_of_touch && extent.is_caught_up && !range.follow) {
+        output.note("This node is out of touch with the order, so its log may end too soon.");
+    }
     if (extent.is_salvaged) {
         output.note("This data folder has been damaged. These entries are whole, but it may have had more.");
     }
@@ -155,6 +158,14 @@ void note_what_is_missing(const LogExtent& extent, const LogRange& range, Output
     }
 }
 
+// A node cannot tell a cut from absent voters or consoles. A shorter pause is a change of view.
+bool is_out_of_touch(const nlohmann::json& status) {
+    const nlohmann::json pause = status.value("pause", nlohmann::json{});
+    return pause.is_object() && pause.at("cause") != "not_admitted" &&
+           (status.value("cut_off", false) ||
+            pause.at("for_s") >= slowdown_in(status) * catch_up_patience.count());
+}
+
 LogExtent extent_in(const nlohmann::json& status) {
     return {.node = status.at("node"),
             .first = status.at("first_index"),
@@ -163,6 +174,7 @@ LogExtent extent_in(const nlohmann::json& status) {
             .is_refilling = status.at("entries_missing") > 0,
             .is_console = status.at("role") == "console",
             .is_caught_up = status.value("caught_up", true),
+            .is_out_of_touch = is_out_of_touch(status),
             .is_running = true};
 }
 

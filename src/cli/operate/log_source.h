@@ -29,11 +29,12 @@ struct LogExtent {
     bool is_refilling = false;
     bool is_console = false;
     bool is_caught_up = false;
+    bool is_out_of_touch = false;  // the order may have gone on without it
     bool is_running = false;
     bool is_salvaged = false;  // as SavedLog says
 
     // A stopped node's log is whole as far as that node goes. A running one may be about to fetch more.
-    [[nodiscard]] bool is_lagging() const { return is_running && !is_caught_up; }
+    [[nodiscard]] bool is_lagging() const { return is_running && (!is_caught_up || is_out_of_touch); }
 };
 
 [[nodiscard]] LogExtent log_extent(const NodeTarget& node);

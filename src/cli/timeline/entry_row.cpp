@@ -24,13 +24,19 @@ std::string label_words(const UnitLabel& label) {
                        label.zones.empty() ? "no zone" : fmt::to_string(fmt::join(label.zones, " and ")));
 }
 
-bool describe_order(const Entry& entry, const Directory& units, TimelineRow& row) {
+// The roster then ignores the label in a unit's enrolment.
+bool was_labelled_before(LogIndex index, NodeId id, const FormerLabels& former) {
+    return former.until.lower_bound({id, 1}) != former.until.lower_bound({id, index});
+}
+
+bool describe_order(const Entry& entry, const Directory& units, const FormerLabels& former,
+                    TimelineRow& row) {
     std::vector<std::string> changes;
     std::set<NodeId> ids;
     if (const auto enrolment = read_order_as<Enrolment>(entry.payload)) {
         ids.insert(enrolment->id);
         changes.push_back(fmt::format("a new unit is node {}", fmt::underlying(enrolment->id)));
-        if (enrolment->label) {
+        if (enrolment->label && !was_labelled_before(entry.index, enrolment->id, former)) {
             changes.push_back(label_words(*enrolment->label));
         }
     } else if (const auto record = read_order_as<UnitRecord>(entry.payload)) {
@@ -102,7 +108,7 @@ void describe_command(const Entry& entry, const EntryRecord& record, TimelineRow
 
 }  // namespace
 
-std::optional<TimelineRow> entry_row(const LogLine& line, const Directory& units,
+std::optional<TimelineRow> entry_row(const LogLine& line, const Directory& units, const FormerLabels& former,
                                      std::optional<bool> is_in_force) {
     const Entry& entry = line.entry;
     const EntryRecord record = line.record.value_or(EntryRecord{});
@@ -114,7 +120,7 @@ std::optional<TimelineRow> entry_row(const LogLine& line, const Directory& units
     if (entry.verdict == Verdict::order) {
         const char* const otherwise = is_in_force ? "not in force" : "unknown";
         row.outcome = is_in_force == true ? "in force" : otherwise;
-        return describe_order(entry, units, row) ? std::optional{row} : std::nullopt;
+        return describe_order(entry, units, former, row) ? std::optional{row} : std::nullopt;
     }
     row.text = payload_text(entry.payload);
     row.subject = printable(entry.subject);

@@ -64,13 +64,17 @@ bool goes_before(const TimelineRow& note, const TimelineRow& entry) {
     return note.after < entry.index ? note.time <= entry.time : note.time < entry.time;
 }
 
-// Of its console and its targets. A logbook of release 3.0.0 has past names only in its receipts.
-Directory names_then(const LogLine& line, std::span<TimelineSource* const> sources, const Directory& newest) {
-    const Entry& entry = line.entry;
+const FormerLabels& former_names_in(std::span<TimelineSource* const> sources) {
     const auto knowledge = [](const TimelineSource* source) {
         return source->head().former_names.until.size();
     };
-    const FormerLabels& former = std::ranges::max(sources, {}, knowledge)->head().former_names;
+    return std::ranges::max(sources, {}, knowledge)->head().former_names;
+}
+
+// Of its console and its targets. A logbook of release 3.0.0 has past names only in its receipts.
+Directory names_then(const LogLine& line, std::span<TimelineSource* const> sources, const Directory& newest) {
+    const Entry& entry = line.entry;
+    const FormerLabels& former = former_names_in(sources);
     std::map<NodeId, std::string> names{{entry.console, former.at(entry.console, entry.index, newest).name}};
     for (const NodeId target : entry.targets) {
         names[target] = former.at(target, entry.index, newest).name;
@@ -270,7 +274,7 @@ std::optional<TimelineRow> TimelineMerge::row_of(const LogLine& line, const Sour
         names.push_back(source->name());
     }
     const Directory units = names_then(line, agreeing, units_);
-    std::optional<TimelineRow> row = entry_row(line, units, is_in_force);
+    std::optional<TimelineRow> row = entry_row(line, units, former_names_in(agreeing), is_in_force);
     if (row) {
         row->console_name = units.label_of(row->console).name;
     }

@@ -46,7 +46,7 @@ constexpr std::size_t bulletins_max = 512;
 Events::Events(Host host, const Records& records, Seed seed, Instant now)
     : host_(std::move(host)),
       random_(seed),
-      own_("event/own/", records, host_.writes, now),
+      own_(own_events_prefix, records, host_.writes, now),
       heard_(heard_events_prefix, records, host_.writes, now),
       unread_(records, host_.writes),
       air_paid_until_(now - air_burst),

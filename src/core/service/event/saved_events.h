@@ -6,6 +6,7 @@
 
 namespace emberline {
 
+inline constexpr const char* own_events_prefix = "event/own/";
 inline constexpr const char* heard_events_prefix = "event/heard/";
 
 // A list of events that outlives a restart, with a record for each.

@@ -1,0 +1,11 @@
+# A successor lost an event that waited at its unit
+
+**Found by** the tester of the operator's tools. `install` said that nothing was lost.
+
+**Cause.** It checked only the log, and moved the folder aside with the event.
+
+**Fix.** It moves the waiting events into the new data folder.
+
+**Left.** If the unit changes its id, or its data folder is not beside its bundle, `install` has no folder for them. It then prints them, to be posted again.
+
+**Test.** `test_an_event_that_waits_at_a_unit_reaches_the_successors_console`.
