@@ -15,4 +15,4 @@ None but the last was built.
 
 **Cost.** The console reads up to 64 entries for a unit once, and then only new ones. A gate with no position among those 64 reads "wanted unknown".
 
-**What is left.** A later "close" still hides a failed "light on". A console learns the outcome of another's command only if the unit floods it, or while it is that unit's last. Otherwise the page compares the unit's state with it.
+**What is left.** A later "close" still hides a failed "light on", unless the state says "light unknown". A console learns the outcome of another's command only if the unit floods it, or while it is that unit's last. Otherwise the page compares the unit's state with it.

@@ -76,20 +76,28 @@ def test_no_later_command_but_a_position_hides_a_gates_failed_close(site, browse
     await_text(browser, row(2) + " .state", "closed")
 
 
+def wanted_after(console, unit, text, outcome, state):
+    command = console.send(text, targets=unit.id, wait="delivered")
+    report(unit, command["index"], outcome, state=state)
+    eventually(lambda: console.command(command)["receipts"][0]["state"] == outcome)
+    eventually(lambda: console.call("GET", "/v1/nodes", target=unit.id).json["state"] == state)
+    return console.call("GET", "/v1/nodes", target=unit.id).json["wanted"]["text"]
+
+
 @pytest.mark.parametrize("unit, failing, other, cure", [(2, "close", "on", "half"), (4, "sound", "light on", "stop"),
                                                         (4, "sound", "on", "stop")])
 def test_nor_does_a_single_word_and_a_failed_sound_stays_too(site, unit, failing, other, cure):  # noqa: F811
-    def wanted_after(text, outcome, state):
-        command = console.send(text, targets=unit, wait="delivered")
-        report(site[unit], command["index"], outcome, state=state)
-        eventually(lambda: console.command(command)["receipts"][0]["state"] == outcome)
-        eventually(lambda: console.call("GET", "/v1/nodes", target=unit).json["state"] == state)
-        return console.call("GET", "/v1/nodes", target=unit).json["wanted"]["text"]
+    assert wanted_after(site[1], site[unit], failing, "failed", "light off") == failing
+    assert wanted_after(site[1], site[unit], other, "done", "light on") == failing
+    assert wanted_after(site[1], site[unit], cure, "done", f"gate {cure}, light on") == cure
 
-    console = site[1]
-    assert wanted_after(failing, "failed", "light off") == failing
-    assert wanted_after(other, "done", "light on") == failing
-    assert wanted_after(cure, "done", f"gate {cure}, light on") == cure
+
+def test_nor_does_a_command_that_names_another_topic(site):  # noqa: F811
+    for unit, topic, failing, other in [(7, "gate", "gate close", "siren sound"), (2, "boom", "boom close", "light on"),
+                                        (2, "gate", "gate close", "door close"), (2, "gate", "close", "door close")]:
+        assert wanted_after(site[1], site[unit], failing, "failed", f"{topic} unknown") == failing
+        assert wanted_after(site[1], site[unit], other, "done", f"{other}, {topic} unknown") == failing
+        assert wanted_after(site[1], site[unit], "open", "done", f"{topic} open, light unknown") == "open"
 
 
 @pytest.mark.parametrize("site", [TWO_CONSOLES], ids=["two"], indirect=True)

@@ -58,6 +58,15 @@ std::string action_in(const Bytes& payload) {
     return is_usual_topic(words[0]) ? words[1] : words[0];
 }
 
+std::string topic_or_action_in(const Bytes& payload) {
+    if (const auto object = nlohmann::json::parse(payload, nullptr, false); object.is_object()) {
+        const nlohmann::json topic = object.value("topic", nlohmann::json{});
+        return topic.is_string() ? plain_name(topic.get<std::string>()) : action_in(payload);
+    }
+    const std::vector<std::string> words = words_in(payload, word_ends);
+    return words.empty() ? "" : plain_name(words.front());
+}
+
 bool names_other_topic(const Bytes& payload) {
     const std::string action = action_in(payload);
     if (nlohmann::json::parse(payload, nullptr, false).is_object()) {

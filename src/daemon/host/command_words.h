@@ -19,5 +19,7 @@ enum class Family : std::uint8_t { none, barrier, alarm, passive, other };
 [[nodiscard]] std::string action_in(const Bytes& payload);
 // As "light on" does.
 [[nodiscard]] bool names_other_topic(const Bytes& payload);
+// Its first word, or in JSON its topic, or else its action.
+[[nodiscard]] std::string topic_or_action_in(const Bytes& payload);
 
 }  // namespace emberline

@@ -19,6 +19,10 @@ bool has_outcome(const LastCommand& command) {
     return command.receipt >= ReceiptState::done;
 }
 
+bool needs_heed(const LastCommand& command) {
+    return command.receipt != ReceiptState::done && command.receipt != ReceiptState::unknown;
+}
+
 bool names_position(const LastCommand& command) {
     const std::string action = action_in(command.entry.payload);
     return action == "open" || action == "close";
@@ -53,6 +57,15 @@ bool is_for_other_topic(const Bytes& payload, Family family, const std::string& 
            std::ranges::none_of(words, [&](const std::string& word) {
                return family_of_action(word) == Family::barrier && std::ranges::count(told, word) > 0;
            });
+}
+
+// `told` has the words of a state such as "door close, gate unknown".
+bool is_for_topic(const Bytes& payload, const std::string& topic, const std::vector<std::string>& told) {
+    const std::string first = topic_or_action_in(payload);
+    const bool tells_position = std::ranges::count(told, Family::barrier, family_of_action) > 0;
+    const Family kind = family_of_kind(topic);
+    return first == topic ||
+           family_of_action(first) == (kind == Family::other && !tells_position ? Family::barrier : kind);
 }
 
 }  // namespace
@@ -115,6 +128,16 @@ std::optional<LastCommand> WantedCommands::read(Node& node, Instant now, NodeId 
     return command;
 }
 
+bool WantedCommands::finish(Node& node, EntrySearch& search) {
+    EntrySearch::Progress progress = EntrySearch::Progress::unfinished;
+    for (std::size_t step = 0; step < looked_back_max && progress == EntrySearch::Progress::unfinished;
+         ++step) {
+        progress = node.advance(search);
+    }
+    entries_read_ += search.found().size();
+    return progress == EntrySearch::Progress::finished;
+}
+
 WantedCommands::Choice WantedCommands::look_back(Node& node, Instant now, NodeId unit, Family family,
                                                  const std::string& state, LogIndex through) {
     Memory& memory = memories_[unit];
@@ -127,13 +150,7 @@ WantedCommands::Choice WantedCommands::look_back(Node& node, Instant now, NodeId
         return memory.choice;
     }
     EntrySearch search{{.unit = unit}, memory.through.index + 1, through, looked_back_max};
-    EntrySearch::Progress progress = EntrySearch::Progress::unfinished;
-    for (std::size_t step = 0; step < looked_back_max && progress == EntrySearch::Progress::unfinished;
-         ++step) {
-        progress = node.advance(search);
-    }
-    entries_read_ += search.found().size();
-    if (progress != EntrySearch::Progress::finished) {
+    if (!finish(node, search)) {
         return {.has_gap = true};
     }
     Choice choice{.has_gap = search.found().size() == looked_back_max};
@@ -159,11 +176,59 @@ WantedCommands::Choice WantedCommands::look_back(Node& node, Instant now, NodeId
     return choice;
 }
 
+void WantedCommands::find_suspects(Node& node, Instant now, NodeId unit, const Entry& last,
+                                   const std::string& state) {
+    Memory& memory = memories_[unit];
+    if (memory.suspects_of == std::pair{last.hash, state}) {
+        return;
+    }
+    memory.suspects_of = {last.hash, state};
+    memory.suspects.clear();
+    const std::vector<std::string> told = words_in({state.begin(), state.end()}, " ,");
+    std::set<std::string> topics;
+    for (std::size_t place = 1; place < told.size(); ++place) {
+        if (told[place] == "unknown") {
+            topics.insert(told[place - 1]);
+        }
+    }
+    EntrySearch search{{.unit = unit}, 1, last.index, looked_back_max};
+    if (!topics.empty() && !finish(node, search)) {
+        memory.suspects_of = {};
+    }
+    for (auto index = search.found().begin(); index != search.found().end() && !topics.empty(); ++index) {
+        const std::optional<LastCommand> command = read(node, now, unit, *index);
+        if (!command || !is_for(node.roster(), unit, false, *command)) {
+            continue;
+        }
+        const Bytes& payload = command->entry.payload;
+        if (std::erase_if(topics,
+                          [&](const std::string& topic) { return is_for_topic(payload, topic, told); }) > 0) {
+            memory.suspects.push_back(*index);
+        }
+    }
+}
+
 WantedCommands::Wanted WantedCommands::find(Node& node, Instant now, NodeId unit, const UnitStatus& status) {
     if (!status.last_command) {
         return {.is_known = status.knows_last_command};
     }
-    const LastCommand& last = *status.last_command;
+    find_suspects(node, now, unit, status.last_command->entry, status.state.text);
+    Wanted wanted = find_by_words(node, now, unit, status);
+    if (wanted.command && names_position(*wanted.command) && needs_heed(*wanted.command)) {
+        return wanted;
+    }
+    for (const LogIndex index : memories_[unit].suspects) {
+        if (std::optional<LastCommand> suspect = read(node, now, unit, index);
+            suspect && suspect->receipt == ReceiptState::failed && !void_.contains(suspect->entry.hash)) {
+            return {std::move(suspect)};
+        }
+    }
+    return wanted;
+}
+
+WantedCommands::Wanted WantedCommands::find_by_words(Node& node, Instant now, NodeId unit,
+                                                     const UnitStatus& status) {
+    const LastCommand& last = status.last_command.value();
     const std::string& state = status.state.text;
     const Family family = state == "open" || state.starts_with("close")
                               ? Family::barrier
@@ -176,7 +241,8 @@ WantedCommands::Wanted WantedCommands::find(Node& node, Instant now, NodeId unit
 
     auto& outcomes = memories_[unit].outcomes;
     std::erase_if(outcomes, [&](const auto& each) {
-        return each.first != earlier.newest && each.first != earlier.usual;
+        return each.first != earlier.newest && each.first != earlier.usual &&
+               std::ranges::count(memories_[unit].suspects, each.first) == 0;
     });
     if (has_outcome(last)) {
         outcomes[last.entry.index] = last;
@@ -189,9 +255,7 @@ WantedCommands::Wanted WantedCommands::find(Node& node, Instant now, NodeId unit
     std::optional<LastCommand> usual = at(earlier.usual);
     const bool has_news = newest && newest->receipt != ReceiptState::done;
     if (usual && names_position(*usual)) {
-        const bool needs_heed =
-            usual->receipt != ReceiptState::done && usual->receipt != ReceiptState::unknown;
-        return {has_news && !needs_heed ? std::move(newest) : std::move(usual)};
+        return {has_news && !needs_heed(*usual) ? std::move(newest) : std::move(usual)};
     }
     if (usual && usual->receipt == ReceiptState::failed &&
         (family == Family::alarm || action_in(usual->entry.payload) == "sound")) {

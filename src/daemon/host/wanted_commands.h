@@ -12,7 +12,8 @@ namespace emberline {
 //
 // That is its last, leaving out those that nobody acts on, and a zone's that are for other kinds. But one for
 // another topic, such as "light on", hides an "open" or a "close" only while that is done, and it is not. Nor
-// does it hide a "sound", or a siren's "stop", that has failed.
+// does it hide a "sound", or a siren's "stop", that has failed. And nothing else hides the failure
+// that left a topic `unknown` in the unit's state.
 class WantedCommands {
 public:
     struct Wanted {
@@ -38,8 +39,15 @@ private:
         Choice choice;
         // A census tells only of a unit's last command.
         std::map<LogIndex, LastCommand> outcomes;
+        // The newest command for each topic that is unknown, as of that last command and state.
+        std::pair<LogHash, std::string> suspects_of;
+        std::vector<LogIndex> suspects;
     };
 
+    [[nodiscard]] Wanted find_by_words(Node& node, Instant now, NodeId unit, const UnitStatus& status);
+    // False if the log cannot be read.
+    [[nodiscard]] bool finish(Node& node, EntrySearch& search);
+    void find_suspects(Node& node, Instant now, NodeId unit, const Entry& last, const std::string& state);
     [[nodiscard]] bool is_for(const RosterLog& roster, NodeId unit, bool is_gate, const LastCommand& command);
     [[nodiscard]] const std::set<NodeId>& bystanders_of(const RosterLog& roster, const Entry& entry);
     [[nodiscard]] Choice look_back(Node& node, Instant now, NodeId unit, Family family,
