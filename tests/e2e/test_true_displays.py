@@ -98,6 +98,8 @@ def test_nor_does_a_command_that_names_another_topic(site):  # noqa: F811
         assert wanted_after(site[1], site[unit], failing, "failed", f"{topic} unknown") == failing
         assert wanted_after(site[1], site[unit], other, "done", f"{other}, {topic} unknown") == failing
         assert wanted_after(site[1], site[unit], "open", "done", f"{topic} open, light unknown") == "open"
+    assert wanted_after(site[1], site[4], "boom close", "failed", "unknown") == "boom close"
+    assert wanted_after(site[1], site[4], "siren sound", "done", "unknown") == "boom close"
 
 
 @pytest.mark.parametrize("site", [TWO_CONSOLES], ids=["two"], indirect=True)

@@ -9,6 +9,7 @@ namespace {
 constexpr std::size_t looked_back_max = 64;  // the same thread serves the radio
 constexpr std::size_t entries_remembered_max = 4096;
 constexpr std::size_t zones_remembered_max = 256;
+constexpr const char* separators = " \t\r\n:.,;!{}\"";
 
 bool is_void(const Entry& entry) {
     return entry.verdict == Verdict::overridden || entry.verdict == Verdict::forged ||
@@ -38,7 +39,6 @@ bool is_position_in(const std::vector<std::string>& state, const std::string& wo
 
 // A gate's own topic may have any name, as in "boom close", and any actions. Then only its state tells.
 bool is_for_other_topic(const Bytes& payload, Family family, const std::string& state) {
-    constexpr const char* separators = " \t\r\n:.,;!{}\"";
     const std::vector<std::string> words = words_in(payload, separators);
     const std::vector<std::string> told = words_in({state.begin(), state.end()}, separators);
     if (!names_other_topic(payload)) {
@@ -59,8 +59,13 @@ bool is_for_other_topic(const Bytes& payload, Family family, const std::string& 
            });
 }
 
-// `told` has the words of a state such as "door close, gate unknown".
+// `told` has the words of a state such as "door close, gate unknown". A unit's only position has no topic.
 bool is_for_topic(const Bytes& payload, const std::string& topic, const std::vector<std::string>& told) {
+    if (topic.empty()) {
+        std::vector<std::string> words = words_in(payload, separators);
+        words.resize(!payload.empty() && payload.front() == '{' ? words.size() : 2);
+        return std::ranges::count(words, Family::barrier, family_of_action) > 0;
+    }
     const std::string first = topic_or_action_in(payload);
     const bool tells_position = std::ranges::count(told, Family::barrier, family_of_action) > 0;
     const Family kind = family_of_kind(topic);
@@ -186,9 +191,9 @@ void WantedCommands::find_suspects(Node& node, Instant now, NodeId unit, const E
     memory.suspects.clear();
     const std::vector<std::string> told = words_in({state.begin(), state.end()}, " ,");
     std::set<std::string> topics;
-    for (std::size_t place = 1; place < told.size(); ++place) {
+    for (std::size_t place = 0; place < told.size(); ++place) {
         if (told[place] == "unknown") {
-            topics.insert(told[place - 1]);
+            topics.insert(place > 0 ? told[place - 1] : "");
         }
     }
     EntrySearch search{{.unit = unit}, 1, last.index, looked_back_max};
