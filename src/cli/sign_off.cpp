@@ -38,11 +38,19 @@ bool is_open(const nlohmann::json& command) {
     return state == "saving" || state == "queued" || state == "pending";
 }
 
+bool awaits_a_receipt(const nlohmann::json& command) {
+    return command.at("state") == "accepted" && command.at("verdict") != "overridden" &&
+           std::ranges::any_of(command.at("receipts"), [](const nlohmann::json& receipt) {
+               return !receipt.contains("stands_by") &&
+                      (receipt.at("state") == "unknown" || receipt.at("state") == "delivered");
+           });
+}
+
 // The console itself keeps count only from the request to sign off, which a release may hold up.
 std::set<Ticket> tickets_at_stake(const NodeTarget& node, const nlohmann::json& status) {
     auto tickets = status.at("dropped_in_sign_off").get<std::set<Ticket>>();
     for (const nlohmann::json& command : commands_at(node)) {
-        if (is_open(command)) {
+        if (is_open(command) || awaits_a_receipt(command)) {
             tickets.insert(command.at("ticket").get<Ticket>());
         }
     }
@@ -70,12 +78,9 @@ bool has_taken_since(const NodeTarget& node, LogIndex known) {
     return has_taken;
 }
 
-bool awaits_a_receipt(const nlohmann::json& command) {
-    return command.at("state") == "accepted" && command.at("verdict") != "overridden" &&
-           std::ranges::any_of(command.at("receipts"), [](const nlohmann::json& receipt) {
-               return !receipt.contains("stands_by") &&
-                      (receipt.at("state") == "unknown" || receipt.at("state") == "delivered");
-           });
+bool has_failed_somewhere(const nlohmann::json& command) {
+    return std::ranges::any_of(command.at("receipts"),
+                               [](const nlohmann::json& receipt) { return receipt.at("state") == "failed"; });
 }
 
 std::string list_of(std::string_view title, const nlohmann::json& commands) {
@@ -174,13 +179,17 @@ std::string add_loose_ends(const NodeTarget& node, const std::set<Ticket>& at_st
             given_up.push_back(command);
         } else if (is_open(command)) {
             open.push_back(command);
-        } else if (awaits_a_receipt(command)) {
+        } else if (awaits_a_receipt(command) ||
+                   (at_stake.contains(ticket) && has_failed_somewhere(command))) {
             awaited.push_back(command);
         }
     }
     return list_of("Commands passed on", passed) + list_of("Commands given up meanwhile", given_up) +
            list_of("Commands that are not accepted yet, and may never be", open) +
-           list_of("Commands that still await a target's report", awaited);
+           list_of(std::ranges::all_of(awaited, awaits_a_receipt)
+                       ? "Commands that still await a target's report"
+                       : "Commands that failed meanwhile, or still await a target's report",
+                   awaited);
 }
 
 std::optional<NodeTarget> heir_of(const SignOffOptions& options) {

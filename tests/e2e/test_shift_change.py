@@ -4,7 +4,7 @@ import functools
 import uuid
 
 from live_mesh import PATIENCE_S, eventually
-from test_console_page_faults import boot
+from test_console_page_faults import boot, report
 from test_examples import field  # noqa: F401
 
 
@@ -122,6 +122,31 @@ def test_a_passed_command_keeps_its_marks_and_does_not_follow_a_name_that_has_mo
     assert heir.submit("cancelled", targets=7, retry_key=cancelled["retry_key"]).refusal == (409, "unsent")
     for wrong in "zz", "00":
         assert heir.submit("x", passed=wrong).status == 400
+
+
+def test_a_command_that_is_overridden_at_the_heir_is_not_called_passed(mesh):
+    leaver, heir = mesh.consoles
+    heir.send("open", targets=3, wait="delivered")
+    boot(leaver, in_reach=False)
+    queue(leaver, "close", 3, if_quiet_since=0, expiry_s="never")
+    process = mesh.spawn("sign-off", "--data", leaver.data, "--pass-to", heir.data, "--keep", "--timeout", PATIENCE_S)
+    words = process.stdout.read()
+    assert process.wait() == 1 and "overridden" in words and "Commands passed on" not in words
+
+
+def test_sign_off_lists_a_command_that_fails_meanwhile(mesh):
+    leaver = mesh.consoles[0]
+    close = leaver.send("close", targets=leaver.id, wait="delivered")
+    others = [node for node in mesh.nodes if node is not leaver]
+    for node in others:
+        node.stop()
+    queue(leaver, "hold", 3, expiry_s="never")
+    process = mesh.spawn("sign-off", "--data", leaver.data, "--keep", "--timeout", PATIENCE_S)
+    eventually(lambda: leaver.status()["signing_off"])
+    report(leaver, close["index"], "failed")
+    for node in others:
+        node.start()
+    assert f"command {close['ticket']}, " in process.stdout.read()
 
 
 def test_a_command_that_was_offered_is_not_called_cancelled(stranded_console):

@@ -128,7 +128,10 @@ void ShiftChange::ask_heir() {
         remarks_[tickets.first] = fmt::format("at console {} it is {}", command.at("console").dump(),
                                               command.at("summary").get<std::string>());
         const std::string state = command.at("state");
-        if (state == "accepted") {
+        if (state == "accepted" && command.at("index").is_null()) {
+            return false;  // its verdict is not known yet
+        }
+        if (state == "accepted" && command.at("verdict") != "overridden") {
             passed_.insert(tickets.first);
         } else if (has_failed(command) && offered_.erase(tickets.first) > 0) {
             has_offered_all_ = false;

@@ -29,7 +29,7 @@ public:
     // Of a command that the leaver has given up: an earlier run may have passed it on before that.
     void look_for(const nlohmann::json& command);
 
-    // The heir has had it accepted.
+    // The heir has had it accepted, and it is not overridden.
     [[nodiscard]] bool is_passed(Ticket ticket) const { return passed_.contains(ticket); }
     [[nodiscard]] bool awaits_heir() const { return !under_way_.empty(); }
     // The mesh goes on without the leaver, and the heir has seen each of its commands to an end.
