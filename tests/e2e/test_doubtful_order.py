@@ -8,6 +8,7 @@ import pytest
 from live_mesh import eventually
 from test_console_page_faults import boot
 from test_overtaking_and_names import fate
+from test_shift_change import begin_to_pass
 
 
 @pytest.mark.parametrize("first, second, state", [
@@ -64,6 +65,18 @@ def test_an_urgent_retry_gives_way_by_the_actions_and_not_by_other_words(mesh, o
     truck.log(base.send(later, wait="delivered", **dated(20, later, 3, True))["index"])
     retry = truck.submit(older, **dated(10, older, 3, True)).json
     assert (fate(truck, retry)["state"] == "accepted") == is_sent
+
+
+def test_an_open_to_a_name_keeps_its_date_when_it_is_passed_on(named_mesh):
+    heir, leaver = named_mesh.consoles
+    boot(leaver, in_reach=False)
+    leaver.send("open", wait="queued", first_try="true", **dated(10, "open", "gate-6", False))
+    heir.send("close", wait="delivered", first_try="true", **dated(20, "close", "gate-6", True))
+    boot(heir, emptied=True)  # so that only the log knows of it
+    eventually(lambda: heir.status()["caught_up"])
+    begin_to_pass(leaver, heir)
+    passed, = [command for command in heir.call("GET", "/v1/commands").lines if command.get("text") == "open"]
+    assert fate(heir, passed)["state"] == "unsent"
 
 
 def test_a_console_that_signs_off_logs_its_countermand_first(mesh):

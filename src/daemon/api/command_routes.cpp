@@ -96,7 +96,7 @@ Submission read_submission(const QueryOptions& options, const std::string& body,
     }
     submission.names_typed = list && targets.zone.empty() ? hash_of_names(*list) : 0;
     if (const std::optional<std::string> digits = options.text("passed");
-        digits && !decode_extras(bytes_from_hex(*digits), submission)) {
+        digits && !decode_passed(bytes_from_hex(*digits), submission)) {
         throw InputError("give passed only within a query from /v1/held/commands");
     }
     if (options.text("subject") == "") {

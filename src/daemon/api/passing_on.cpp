@@ -172,7 +172,7 @@ std::string retry_query(Submission submission, std::vector<RetryTag> marks, cons
     add(claimed > Duration{}, "claimed_wait_s",
         fmt::format("{:f}", std::chrono::duration<double>{claimed}.count()));
     submission.passed_marks = std::move(marks);
-    query += "&passed=" + key_to_hex(encode_extras(submission));
+    query += "&passed=" + key_to_hex(encode_passed(submission));
     add(!submission.subject.empty(), "subject",
         submission.former_subject.empty() ? submission.subject : submission.former_subject);
     add(submission.if_quiet_since.has_value(), "if_quiet_since", condition);

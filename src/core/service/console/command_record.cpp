@@ -287,6 +287,21 @@ void set_targets(Entry& entry, const Submission& submission, std::vector<NodeId>
 }
 
 // What disk format 5 keeps, so that a later boot can tell what an urgent command overtakes.
+void write_key_date(BitWriter& out, const std::optional<KeyDate>& date) {
+    out.flag(date.has_value());
+    if (date) {
+        out.bits(date->clock, key_clock_bits);
+        out.bits(date->ms, key_ms_bits);
+    }
+}
+
+std::optional<KeyDate> read_key_date(BitReader& in) {
+    if (!in.flag()) {
+        return std::nullopt;
+    }
+    return KeyDate{static_cast<std::uint32_t>(in.bits(key_clock_bits)), in.bits(key_ms_bits)};
+}
+
 Bytes encode_precedence(const CommandRecord& record) {
     BitWriter out;
     out.number(static_cast<std::uint64_t>(record.claim));
@@ -299,11 +314,7 @@ Bytes encode_precedence(const CommandRecord& record) {
     out.flag(record.submission.ends_protection);
     write_optional(out, record.taken_by);
     write_list(out, std::optional{record.adopted_marks}, retry_tag_bits_max);
-    out.flag(record.submission.key_date.has_value());
-    if (const std::optional<KeyDate>& date = record.submission.key_date) {
-        out.bits(date->clock, key_clock_bits);
-        out.bits(date->ms, key_ms_bits);
-    }
+    write_key_date(out, record.submission.key_date);
     out.bits(static_cast<std::uint64_t>(record.submission.moves), moves_bits);
     out.flag(record.submission.may_move_both);
     return std::move(out).take();
@@ -323,10 +334,7 @@ bool decode_precedence(ByteView bytes, CommandRecord& record) {
     record.taken_by = read_optional(in, static_cast<Stamp>(log_index_max));
     record.adopted_marks =
         read_list<RetryTag>(in, passed_marks_max, retry_tag_bits_max).value_or(std::vector<RetryTag>{});
-    if (in.flag()) {
-        record.submission.key_date =
-            KeyDate{static_cast<std::uint32_t>(in.bits(key_clock_bits)), in.bits(key_ms_bits)};
-    }
+    record.submission.key_date = read_key_date(in);
     if (in.bits_left() >= moves_bits) {
         record.submission.moves = static_cast<Moves>(in.bits(moves_bits));
         record.submission.may_move_both = in.bits_left() > 0 && in.flag();
@@ -366,6 +374,20 @@ bool decode_extras(ByteView bytes, Submission& submission) {
     }
     const bool can_overtake = submission.urgent && (!submission.targets.empty() || !submission.zone.empty());
     return in.ok() && (can_overtake || !submission.passed_marks || submission.passed_marks->empty());
+}
+
+Bytes encode_passed(const Submission& submission) {
+    BitWriter out;
+    write_key_date(out, submission.key_date);
+    out.blob(encode_extras(submission));
+    return std::move(out).take();
+}
+
+bool decode_passed(ByteView bytes, Submission& submission) {
+    BitReader in{bytes};
+    submission.key_date = read_key_date(in);
+    const ByteView extras = in.blob();
+    return in.ok() && decode_extras(extras, submission);
 }
 
 Bytes encode_command(const CommandRecord& record) {

@@ -55,6 +55,9 @@ struct CommandRecord {
 // What a console knows of a submission beyond its client's options, and gives to another that is to send it.
 [[nodiscard]] Bytes encode_extras(const Submission& submission);
 [[nodiscard]] bool decode_extras(ByteView bytes, Submission& submission);
+// The same with its key's date, which only the targets as its client spelt them can bear out.
+[[nodiscard]] Bytes encode_passed(const Submission& submission);
+[[nodiscard]] bool decode_passed(ByteView bytes, Submission& submission);
 
 // Those for which no urgent command has overtaken it.
 [[nodiscard]] std::vector<NodeId> remaining_targets(const CommandRecord& record);

@@ -424,6 +424,13 @@ bool Overtaker::can_yield_to_all(const BookedCommand& command) const {
            (begins_protection(command.submission) || std::ranges::all_of(rivals, can_yield));
 }
 
+bool Overtaker::can_yield_in_haste(const BookedCommand& command) const {
+    const Submission& own = command.submission;
+    const bool is_roughly_timed = command.submitted && !own.has_unknown_wait &&
+                                  own.waited + own.doubtful_wait <= own.lay_unread + dating_error_max;
+    return is_roughly_timed ? rivals_of(command).size() <= yielding_marks_max : can_yield_to_all(command);
+}
+
 std::vector<TryMark> Overtaker::yielding_marks(const BookedCommand& command) const {
     std::vector<TryMark> marks;
     for (const Passer& rival : rivals_of(command) | std::views::take(yielding_marks_max)) {
@@ -466,6 +473,7 @@ bool Overtaker::keep_clear(BookedCommand& command, Entry& entry) const {
     }
     for (const Entry& later : later_by_date(command)) {
         const std::vector<NodeId> units = units_of(later);
+        note_strangers(units);
         if (std::ranges::find_first_of(units, command.submission.targets) != units.end()) {
             clearances.insert(clearance_of(later));  // its countermand is on its way
         }

@@ -40,7 +40,8 @@ public:
     // The log can only void it whole, so without patience it waits only if that would be too much.
     [[nodiscard]] bool awaits_later_urgent(const BookedCommand& command, bool has_read_log,
                                            bool is_patient) const;
-    [[nodiscard]] bool can_yield_to_all(const BookedCommand& command) const;
+    // To them all, if only by a rough date. That costs it less than to let them pass.
+    [[nodiscard]] bool can_yield_in_haste(const BookedCommand& command) const;
     // Keeps the entry from the units and zones of the urgent commands that passed it. False, and the command
     // loses all its targets, if it has no room for that.
     [[nodiscard]] bool keep_clear(BookedCommand& command, Entry& entry) const;
@@ -62,6 +63,7 @@ public:
 private:
     // The later urgent commands that another console may put into the log before this urgent one.
     [[nodiscard]] std::vector<Passer> rivals_of(const BookedCommand& command) const;
+    [[nodiscard]] bool can_yield_to_all(const BookedCommand& command) const;
     [[nodiscard]] std::vector<TryMark> yielding_marks(const BookedCommand& command) const;
     [[nodiscard]] std::vector<Passer> binding_passers(const BookedCommand& command) const;
     // Less those of this console's own urgent commands.

@@ -129,7 +129,8 @@ Draft Packer::finish(Instant now, std::vector<Entry> message, Stamp stamp, const
     return prover_.prove(message, stamp);
 }
 
-// A pack is full once another command like its last would not fit. An urgent one never waits.
+// A pack is full once another command like its last would not fit. An urgent one never waits. Nor does a
+// dated "open", which its sender's urgent "close" at another console would pass meanwhile.
 void Packer::stop_gathering_if_full(Instant now) {
     std::size_t bytes = prover_.pack_proof_bytes();
     for (auto next = line_.begin(); next != line_.end() && gather_until_; ++next) {
@@ -140,7 +141,9 @@ void Packer::stop_gathering_if_full(Instant now) {
         compress(entry, prover_.config().dictionary);
         const std::size_t share = seal(entry).body.size() + 1;
         bytes += share;
-        if (command.submission.urgent || bytes + share >= pack_bytes_max) {
+        if (command.submission.urgent ||
+            (command.submission.key_date && command.submission.ends_protection) ||
+            bytes + share >= pack_bytes_max) {
             gather_until_.reset();
         }
     }

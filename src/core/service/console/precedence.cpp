@@ -9,8 +9,6 @@ namespace emberline {
 
 namespace {
 
-// Between the dates that clients give two commands which have waited in one queue.
-constexpr Duration dating_error_max = std::chrono::seconds{2};
 constexpr Duration dating_error_min = std::chrono::milliseconds{250};
 
 Duration dating_error(const Submission& submission) {
@@ -34,10 +32,13 @@ bool has(const std::vector<NodeId>& units, NodeId unit) {
     return std::ranges::binary_search(units, unit);
 }
 
+bool reaches_by_zone(const Submission& one, NodeId unit) {
+    return !one.zone.empty() || (one.named_units && !has(*one.named_units, unit));
+}
+
 // A gate may heed its zone's "stop" too, but that is no reason to keep a "close" from it.
 bool leaves(const Submission& one, const Submission& other, NodeId unit) {
-    const bool is_by_zone = !one.zone.empty() || (one.named_units && !has(*one.named_units, unit));
-    const bool is_for_others = is_by_zone && begins_protection(other) &&
+    const bool is_for_others = reaches_by_zone(one, unit) && begins_protection(other) &&
                                (begins_protection(one) || !one.addressees.empty()) &&
                                has(one.targets, unit) && !has(one.addressees, unit);
     return has(other.addressees, unit) &&
@@ -47,8 +48,11 @@ bool leaves(const Submission& one, const Submission& other, NodeId unit) {
 }  // namespace
 
 bool are_for_other_kinds(const Submission& urgent, const Submission& other) {
+    // A zone's units of other kinds must not cost its gates their "close".
+    const bool is_spared = begins_protection(other) && urgent.moves != other.moves;
     const auto is_contested = [&](NodeId unit) {
-        return takes_unit(urgent, other, unit) && !has(other.bystanders, unit);
+        return takes_unit(urgent, other, unit) && !has(other.bystanders, unit) &&
+               !(is_spared && reaches_by_zone(urgent, unit));
     };
     return (leaves_an_addressee(urgent, other) || leaves_an_addressee(other, urgent)) &&
            std::ranges::none_of(other.targets, is_contested);
@@ -127,7 +131,9 @@ Precedence::Order Precedence::against_own_try(const BookedCommand& command, cons
         if (!urgent.submitted || given <= line_.placed_at(urgent).value() + dating_error_max) {
             return Order::older;
         }
-        return line_.expired_on_its_way(urgent) ? Order::newer : Order::in_doubt;
+        // One that is undated expires by doubt alone, and may have been given at any time since.
+        return line_.expired_on_its_way(urgent) && !urgent.submission.given_within ? Order::newer
+                                                                                   : Order::in_doubt;
     }
     if (!given || given >= std::max(passer.given_from, passer.given_by) ||
         arrived_after(command.submission, urgent.submission) || !is_dated(command.submission) ||
@@ -135,8 +141,9 @@ Precedence::Order Precedence::against_own_try(const BookedCommand& command, cons
         return Order::newer;
     }
     // The wait of a passed command is measured only from its first console on, and is rounded up.
+    // That console may have had an earlier try of the urgent one.
     const bool is_measured = dating_error(command.submission) == Duration{} ||
-                             (command.submission.passed_marks &&
+                             (command.submission.passed_marks && is_first_try(urgent) &&
                               line_.first_taken_at(command).value() + dating_error_max < passer.given_from);
     return is_measured && passer.given_from ? Order::older : Order::in_doubt;
 }

@@ -5,6 +5,9 @@
 
 namespace emberline {
 
+// Between the dates that clients give two commands which have waited in one queue.
+inline constexpr Duration dating_error_max = std::chrono::seconds{2};
+
 // An urgent command, with what the log says of it.
 struct Passer {
     const BookedCommand& urgent;

@@ -192,6 +192,39 @@ TEST(KeyDate, ItIsUnsentRatherThanHoldACloseForALongLog) {
     EXPECT_EQ(rig.state(ticket), unsent);
 }
 
+TEST(KeyDate, AZonesOpenLeavesOutAGateThatMayHaveJoinedDuringTheCut) {
+    ConsoleRig rig;
+    Submission open = first_open();
+    open.zone = "south";
+    rig.submit(open);
+    rig.deliver(later_close({valve}));
+    rig.admit();
+    rig.be_heard();
+    EXPECT_THAT(open_entry(2, rig.stamp_entry()).zone.value().except, testing::ElementsAre(valve));
+}
+
+TEST(KeyDate, AnOpenDoesNotWaitForCompany) {
+    ConsoleRig rig;
+    rig.admit();
+    rig.submit(lasting("hello"));
+    rig.stamp({.since_ordered = 10s});
+    rig.submit(lasting("again"));
+    ASSERT_FALSE(rig.queue().has_next());
+    rig.submit(first_open());
+    EXPECT_TRUE(rig.queue().has_next());
+}
+
+TEST(KeyDate, OpenBugAnOpenFollowsNoCloseThatIsStillOnItsWayToItsConsole) {
+    ConsoleRig rig;
+    rig.admit();
+    rig.submit(first_open());
+    const StoredEntry close = later_close({pump});
+    const StoredEntry open = rig.stamp_entry();
+    rig.deliver(close);
+    const Verdict verdict = rig.deliver(open).verdict;
+    expect_open_bug([&] { EXPECT_NE(verdict, Verdict::applies); });
+}
+
 TEST(KeyDate, ASoundThatMayBeForGatesTooStopsAnOpenButNoClose) {
     ConsoleRig second{1, NodeId{1}};
     ConsoleRig third{2, NodeId{2}};

@@ -139,10 +139,10 @@ TEST(Precedence, TwoCommandsWithOneRoughDateKeepTheirOrder) {
 }
 
 // It was given at 10 s, and its forwarder knows only that it came after `known`.
-CommandState fate_before_an_undated_one(Duration known) {
+CommandState fate_before_an_undated_one(Duration known, std::string_view words = "raise") {
     ConsoleRig rig;
     rig.now += 5s;
-    const Ticket open = rig.submit(lasting("open", {gate}));
+    const Ticket open = rig.submit(after(0s, lasting(words, {gate})));
     rig.now += 10s;
     Submission close = after(expiry_max, urgent("close", {gate}));
     close.expiry = expiry_default;
@@ -153,6 +153,10 @@ CommandState fate_before_an_undated_one(Duration known) {
 
 TEST(Precedence, AnUndatedOneThatIsTooOldToSendOvertakesWhatCameBeforeItsForwarderStopped) {
     EXPECT_EQ(fate_before_an_undated_one(8s), cancelled);
+}
+
+TEST(Precedence, AndAnOpenThatMayHaveComeBeforeItself) {
+    EXPECT_EQ(fate_before_an_undated_one(0s, "open"), cancelled);
 }
 
 TEST(Precedence, OpenBugAndWhatCameAfterThatButBeforeItself) {
@@ -217,6 +221,28 @@ TEST(Precedence, AndTheRetryOfThatCloseThoughTheZoneHasAThirdKind) {
     rig.admit();
     other.deliver(rig.stamp_entry());
     EXPECT_EQ(other.state(other.submit(close)), queued);
+}
+
+TEST(Precedence, AndUnitsOfAThirdKindCostThatCloseNothing) {
+    for (const bool is_stop : {false, true}) {
+        ConsoleRig rig;
+        Submission close = to_north(lasting("close", {gate, siren}));
+        for (std::uint16_t unit = 10; unit < (is_stop ? 11 : 20); ++unit) {
+            close.targets.push_back(NodeId{unit});
+        }
+        Submission later = to_north(urgent(is_stop ? "stop" : "sound", close.targets));
+        close.addressees = {gate};
+        close.bystanders = later.addressees = {siren};
+        close.moves = Moves::gates;
+        later.moves = Moves::sirens;
+        later.ends_protection = is_stop;
+        const Ticket ticket = rig.submit(close);
+        rig.submit(later);
+        ASSERT_EQ(rig.state(ticket), queued);
+        rig.admit();
+        rig.stamp();
+        EXPECT_THAT(open_entry(2, rig.stamp_entry()).passed_by, ElementsAre());
+    }
 }
 
 TEST(Precedence, SoDoesASoundToTheSirensAlone) {
@@ -293,6 +319,27 @@ TEST(Precedence, OpenBugNorDoesItThenLoseItsOtherTargets) {
     rig.queue().on_timer(rig.now += 15s);
     const Entry entry = other.deliver(rig.stamp_entry());
     expect_open_bug([&] { EXPECT_EQ(entry.verdict, Verdict::applies); });
+}
+
+Bytes first_of_two_in_haste(Duration wait) {
+    ConsoleRig rig;
+    rig.now += 60s;
+    rig.submit(after(wait, to_north(urgent("fill", {gate, siren}))));
+    Submission later = keyed('2', urgent("drain", {gate}));
+    later.expiry = 5s;
+    rig.submit(later);
+    rig.log.tip.index = 2500;
+    rig.admit();
+    rig.queue().on_timer(rig.now += 3s);
+    return open_entry(2501, rig.stamp_entry()).payload;
+}
+
+TEST(Precedence, AnOlderUrgentOneKeepsItsTurnThoughItsClientTellsOfAShortWait) {
+    EXPECT_EQ(first_of_two_in_haste(1s), bytes_of("fill"));
+}
+
+TEST(Precedence, OpenBugOrOfALongOne) {
+    expect_open_bug([] { EXPECT_EQ(first_of_two_in_haste(30s), bytes_of("fill")); });
 }
 
 TEST(Precedence, NearItsExpiryItStillGoesOnlyOnceItCanYieldToEachLaterOne) {
@@ -373,6 +420,16 @@ TEST(Precedence, APassedCloseIsNotOlderThanTheHeirsUrgentOneByARoundedOrClaimedW
     EXPECT_EQ(fate(500ms, 0s), queued);
     EXPECT_EQ(fate(10s, 10s), queued);
     EXPECT_EQ(fate(10s, 0s), cancelled);
+}
+
+TEST(Precedence, NorThanARetryWhoseFirstTryItMayHaveFollowed) {
+    ConsoleRig rig;
+    rig.admit();
+    rig.submit(keyed('1', urgent("open", {gate})));
+    rig.deliver(rig.stamp_entry());
+    Submission close = after(10s, lasting("close", {gate}));
+    close.passed_marks.emplace();
+    EXPECT_EQ(rig.state(rig.submit(close)), queued);
 }
 
 TEST(Precedence, APassedOneKeepsItsCountermandThoughItWasRetriedThereBefore) {
