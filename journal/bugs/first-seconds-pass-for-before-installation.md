@@ -6,4 +6,6 @@
 
 **Not fixed.** A command from just before the boot can carry the same stamp and wait as one from just after it. To narrow that, every command would have to carry its exact lead and wait, and a date that is any earlier would let a gate open on a guess.
 
+**Tried.** Leaving out the allowance for an unannounced lead, which would be unsound, was not even enough to pass the test. It was undone.
+
 **Test.** `AgeStory.OpenBugACommandOfAFoldersFirstSecondsIsNotOlderThanIt` is expected to fail.

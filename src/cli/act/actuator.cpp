@@ -191,6 +191,7 @@ void Actuator::look() {
         drop_known(reading.commands);
         trust_last_inherited(reading.commands, state_.topic);
         look_back(inbox, reading.commands);
+        look_past_former_move(inbox, reading.commands);
         note_situation(view, reading, began_s);
         if (std::exchange(cursor_, reading.end) != reading.end &&
             (!reading.commands.empty() || state_.has_gone_back)) {
@@ -327,6 +328,36 @@ void Actuator::drop_known(std::vector<Pending>& news) const {
     }
 }
 
+std::vector<Pending> Actuator::read_passed(const Inbox& inbox, const std::vector<Pending>& news) const {
+    std::vector<Pending> passed = inbox.read_after("").value_or(InboxReading{}).commands;
+    const LogIndex end = news.empty() ? inbox.view.delivered + 1 : news.front().index;
+    std::erase_if(passed, [&](const Pending& command) {
+        return command.index >= end ||
+               std::ranges::count(state_.commands, command.cursor, &Pending::cursor) > 0;
+    });
+    return passed;
+}
+
+// Release 3.0.0, which kept no outcomes, made an unsafe move though a later command only lacked its proof.
+void Actuator::look_past_former_move(const Inbox& inbox, std::vector<Pending>& news) const {
+    if (has_read_ || state_.has_gone_back || !inbox.view.is_caught_up || state_.commands.empty()) {
+        return;
+    }
+    const Pending& last = state_.commands.front();
+    if (!last.moved_in || last.is_safe || state_.was_done(last.cursor)) {
+        return;
+    }
+    std::vector<Pending> later = read_passed(inbox, news);
+    std::erase_if(later, [&](const Pending& command) {
+        return command.index <= last.index || state_.was_done(command.cursor) ||
+               std::ranges::count(state_.owed, command.cursor, &Report::cursor) > 0;
+    });
+    for (Pending& command : later) {
+        command.seen.applies &= command.seen.reported != Outcome::failed;
+    }
+    news.insert(news.begin(), later.begin(), later.end());
+}
+
 // The cursor may have passed the safe position that is now the last one commanded: what followed it was given
 // up with its history, or 3.0.0 had no proof of it.
 void Actuator::look_back(const Inbox& inbox, std::vector<Pending>& news) {
@@ -337,13 +368,7 @@ void Actuator::look_back(const Inbox& inbox, std::vector<Pending>& news) {
         (cursor_.empty() && state_.outcomes.empty()) || !inbox.view.is_caught_up || has_position) {
         return;
     }
-    std::vector<Pending> passed = inbox.read_after("").value_or(InboxReading{}).commands;
-    const LogIndex end = news.empty() ? inbox.view.delivered + 1 : news.front().index;
-    std::erase_if(passed, [&](const Pending& command) {
-        return command.index >= end ||
-               std::ranges::count(state_.commands, command.cursor, &Pending::cursor) > 0;
-    });
-    for (Pending& command : to_judge_again(std::move(passed))) {
+    for (Pending& command : to_judge_again(read_passed(inbox, news))) {
         if (state_.was_done(command.cursor) == true) {
             command.seen.reported = Outcome::done;
         }

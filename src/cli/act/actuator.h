@@ -44,6 +44,10 @@ private:
     // False if it no longer counts.
     [[nodiscard]] bool read_again(const Inbox& inbox, const InboxReading& reading, Pending& command);
     void drop_known(std::vector<Pending>& news) const;
+    // The commands before the news that it no longer holds.
+    [[nodiscard]] std::vector<Pending> read_passed(const Inbox& inbox,
+                                                   const std::vector<Pending>& news) const;
+    void look_past_former_move(const Inbox& inbox, std::vector<Pending>& news) const;
     void look_back(const Inbox& inbox, std::vector<Pending>& news);
     // Newest first, back to the last safe one that has not failed.
     [[nodiscard]] std::vector<Pending> to_judge_again(std::vector<Pending> passed) const;

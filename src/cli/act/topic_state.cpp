@@ -81,11 +81,16 @@ void upgrade_from_3_0_0(Json& state) {
     std::vector<Pending> commands;
     if (const Json& last = state.at("last_move"); !last.at("boot").get<std::string>().empty()) {
         const Bytes payload = last.at("payload");
-        commands.push_back({.index = last.at("index"),
-                            .cursor = last.at("expiring"),
-                            .payload = {payload.begin(), payload.end()},
-                            .request = {.action = last.at("action")},
-                            .moved_in = last.at("boot").get<std::string>()});
+        const std::string text{payload.begin(), payload.end()};
+        // It dropped a number's sign and point.
+        const Request again = read_request(text, state.at("topic").get<Topic>(), {});
+        const bool is_read = again.claim == Request::Claim::own && again.fault != not_understood;
+        commands.push_back(
+            {.index = last.at("index"),
+             .cursor = last.at("expiring"),
+             .payload = text,
+             .request = {.action = is_read ? again.action : last.at("action").get<std::string>()},
+             .moved_in = last.at("boot").get<std::string>()});
     }
     state.update({{"program", ""},
                   {"companions", Json::array()},

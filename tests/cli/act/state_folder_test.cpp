@@ -75,6 +75,38 @@ TEST(FileOf300, DoesNotHideACloseThatWasUnprovenThen) {
     EXPECT_EQ(gate.moves, Words{"close"});
 }
 
+// Its last move was for the first of the commands, and its cursor has passed them all.
+Words moves_of_upgraded_valve(const std::string& action, const Words& texts, const Json& of_last) {
+    UnitRig valve{Topic::declare("valve", "", "")};
+    for (const std::string& text : texts) {
+        valve.add(text, {{"before_installation", true}, {"age_max_s", nullptr}});
+    }
+    valve.log.back().update(of_last);
+    const Bytes payload{texts.front().begin(), texts.front().end()};
+    valve.saved = file_of_3_0_0(
+        {{"topic", {{"name", "valve"}, {"actions", Json::array()}, {"safe", ""}}},
+         {"cursors", Json::array({valve.log.back()["cursor"]})},
+         {"last_move", {{"action", action}, {"boot", "first"}, {"index", 1}, {"payload", payload}}}});
+    for (const double boot_s : {0, 100}) {
+        valve.reboot();
+        valve.step_at({boot_s, boot_s + 10, boot_s + 30});
+    }
+    return valve.moves;
+}
+
+TEST(FileOf300, RestoresNoMoveThatALaterCommandFollows) {
+    const Words texts{"valve 90", "valve 10"};
+    EXPECT_EQ(moves_of_upgraded_valve("90", texts, Json::object()), (Words{"10", "10"}));
+    EXPECT_EQ(moves_of_upgraded_valve("90", texts, {{"reported", "failed"}}), Words{});
+    EXPECT_EQ(moves_of_upgraded_valve("90", texts, {{"verdict", "unproven"}, {"authenticated", false}}),
+              Words{});
+}
+
+TEST(FileOf300, RestoresANumberAsItWasTyped) {
+    EXPECT_EQ(moves_of_upgraded_valve("5", {"valve -5"}, Json::object()), (Words{"-5", "-5"}));
+    EXPECT_EQ(moves_of_upgraded_valve("5", {"valve .5"}, Json::object()), (Words{".5", ".5"}));
+}
+
 TEST(FileOf300, SupersedesNothingByAMoveOfAHistoryThatWasGivenUp) {
     UnitRig gate;
     gate.add("other");
