@@ -31,5 +31,15 @@ TEST(ActOpenBug, AWordForATimeOpensNoOtherGateThoughItsNameIsAnyWord) {
     expect_open_bug([&] { EXPECT_EQ(gate.moves, Words{}); });
 }
 
+TEST(ActOpenBug, ACloseIsNotDoneWithoutATopicThatFirstStartsLater) {
+    UnitRig gate;
+    gate.add("close");
+    gate.step();
+    gate.others.push_back(
+        {{.topic = Topic::declare("door", "open,close", "close"), .outcomes = {{"a-1", false}}}});
+    gate.step_at({60});
+    expect_open_bug([&] { EXPECT_EQ(gate.reports, Words{"1 door failed"}); });
+}
+
 }  // namespace
 }  // namespace emberline::act
