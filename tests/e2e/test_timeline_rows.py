@@ -50,3 +50,16 @@ def test_a_spare_brings_no_old_name_or_zone_into_force(field, run):  # noqa: F81
     run("timeline", field.base.data, "--out", "all.csv")
     first, *_, last = cells(rows_of(field.mesh.folder / "all.csv"), "roster", "text")
     assert first + last == ("a new unit is node 8; node 8 is new-gate, in north", "a new unit is node 8")
+
+
+def test_a_follower_keeps_to_its_unit_when_its_node_restarts_after_a_rename(field):  # noqa: F811
+    follower = field.mesh.spawn("log", "--follow", "--to", "east-gate", "--data", field.truck.data)
+    field.base.send("first", targets=4)
+    assert "first" in follower.stdout.readline()
+    field.rows |= {4: "gate,west-gate,north", 5: "gate,east-gate,north"}
+    field.truck.log(field.change("--rename")["index"])
+    field.truck.stop()
+    field.truck.start()
+    for unit in 5, 4:
+        field.base.send(f"close {unit}", targets=unit)
+    assert "close 4" in follower.stdout.readline()

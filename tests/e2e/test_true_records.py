@@ -203,6 +203,28 @@ def test_the_timeline_names_a_gap_where_a_logbook_ends_early(mesh, cli, run):
     assert run("timeline", "early.logbook", second.data, "--out", "all.csv").returncode == 4
 
 
+def test_and_does_so_though_its_console_has_logged_nothing_since(mesh, cli, run):
+    first, second = mesh.consoles
+    first.send("early", wait="delivered")
+    cli("log", "export", "early.logbook", "--data", first.data)
+    eventually(lambda: second.send("later", wait="delivered")
+               and "still on" in gaps_of(run, "early.logbook", second.data))
+    first.log(second.status()["delivered"])
+    assert "still on" not in gaps_of(run, "early.logbook", first.data, second.data)
+
+
+def test_the_timeline_marks_all_of_a_longer_history_that_was_given_up(mesh, cli, run):
+    split = Split(mesh, cli)
+    split.part("close")
+    eventually(lambda: split.stray.status()["delivered"] == split.unit.status()["delivered"])
+    split.go_on()
+    split.console.send("new", wait="delivered")
+    run("log", "export", "stray.logbook", "--bundle", split.stray.bundle, "--data", split.stray.data)
+    run("timeline", "stray.logbook", split.console.data, "--out", "all.csv")
+    details = dict(cells(rows_of(mesh.folder / "all.csv"), "command", "text", "detail"))
+    assert details["close"].startswith("only in the log of stray.logbook")
+
+
 def test_and_where_one_begins_late(mesh, run):
     first, second = mesh.consoles
     index = failed_close(first, mesh.relays[0])["index"]

@@ -10,6 +10,7 @@
 #include "cli/operate/logbook_head.h"
 #include "core/base/require.h"
 #include "core/service/read/transfer.h"
+#include "daemon/logbook/day_clock.h"
 #include "table/text.h"
 
 namespace emberline {
@@ -76,7 +77,11 @@ LogExtent LogExport::add_all(const NodeTarget& node, LogRange range) {
     range.stale =
         range.stale || is_logbook;  // a cut-off console has the most to tell, and others have the log
     const LogExtent log = read_log(node, range, output_, std::bind_front(&LogExport::add, this));
-    file_.out() << (is_logbook ? to_line({{"newest_index", log.known}, {"lagging", log.is_lagging()}}) : "");
+    Document end{{"newest_index", log.known}, {"lagging", log.is_lagging()}};
+    if (log.is_running && log.is_console) {
+        end["running_at"] = utc_text(std::chrono::floor<DayTime::duration>(std::chrono::system_clock::now()));
+    }
+    file_.out() << (is_logbook ? to_line(end) : "");
     return log;
 }
 

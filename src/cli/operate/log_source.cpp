@@ -1,5 +1,7 @@
 #include "cli/operate/log_source.h"
 
+#include <fmt/format.h>
+
 #include <nlohmann/json.hpp>
 #include <ranges>
 #include <thread>
@@ -91,6 +93,15 @@ void pin_tail(const NodeTarget& node, LogRange& range, const LogExtent& extent) 
     }
     range.from = std::max(first, start);
     range.tail.reset();
+}
+
+// A follower keeps to its unit, though the name may pass to another.
+std::optional<std::string> lasting_target(const NodeTarget& node, const LogRange& range) {
+    if (!range.follow || !range.target) {
+        return range.target;
+    }
+    const std::vector<NodeId> ids = read_directory(node).called(*range.target);
+    return ids.size() == 1 ? std::to_string(fmt::underlying(ids.front())) : range.target;
 }
 
 // A follower that begins at the end has no line of its own to know its history by.
@@ -346,6 +357,7 @@ LogExtent read_log(const NodeTarget& node, LogRange range, Output& output, const
         range.follow && !extent.is_refilling ? extent.delivered : extent.known;  // the rest follows
     note_what_is_missing(extent, range, output);
     range.mesh = range.mesh.value_or(status.at("mesh").get<std::string>());
+    const std::optional<std::string> target = lasting_target(node, range);
     for (bool told = false, is_again = false;; std::this_thread::sleep_for(reconnect_interval)) {
         try {
             const bool has_tried = std::exchange(is_again, true);
@@ -364,6 +376,7 @@ LogExtent read_log(const NodeTarget& node, LogRange range, Output& output, const
             if (!range.follow || failure.code() != ExitCode::unreachable) {
                 throw;
             }
+            range.target = target;
             if (!std::exchange(told, true)) {
                 output.note(printable(failure.what()) + "; waiting for the node to come back");
             }

@@ -307,7 +307,7 @@ std::vector<std::string> TimelineMerge::run(const RowHandler& on_row) try {
         const std::size_t count = here.size();
         for (Sources agreeing; !here.empty(); std::ranges::for_each(agreeing, &TimelineSource::advance)) {
             const LogLine line = combine(here, agreeing);
-            const bool is_forked = agreeing.size() < count;
+            const bool is_forked = first_fork_ || agreeing.size() < count;
             first_fork_ = is_forked ? first_fork_.value_or(last_index_) : first_fork_;
             follow_time(line);
             if (const std::optional<TimelineRow> row = row_of(line, agreeing, is_forked)) {
@@ -324,6 +324,11 @@ std::vector<std::string> TimelineMerge::run(const RowHandler& on_row) try {
 } catch (const nlohmann::json::exception& error) {
     throw InputError(
         fmt::format("the receipts of entry {} are damaged: {}", last_index_, printable(error.what())));
+}
+
+bool TimelineMerge::ends_early(const TimelineSource& source) const {
+    return !source.running_at().empty() && source.newest_known() < last_index_ &&
+           unix_time(source.running_at()) + skew_max < latest_time_;
 }
 
 std::vector<std::string> TimelineMerge::gaps() const {
@@ -343,6 +348,19 @@ std::vector<std::string> TimelineMerge::gaps() const {
     LogIndex newest = last_index_;
     for (const TimelineSource& source : sources_) {
         newest = std::max(newest, source.newest_known());
+    }
+    for (const TimelineSource& source : sources_) {
+        const auto goes_further = [&](const TimelineSource& other) {
+            return other.head().console == source.head().console &&
+                   (other.newest_known() > source.newest_known() ||
+                    (other.newest_known() == source.newest_known() && !ends_early(other)));
+        };
+        if (ends_early(source) && std::ranges::none_of(sources_, goes_further)) {
+            sentences.push_back(
+                fmt::format("{} ends at {}, when its console was still on, so its later receipts, outages "
+                            "and unsent commands are missing.",
+                            printable(source.name()), source.running_at()));
+        }
     }
     if (!lacking.empty()) {
         sentences.push_back(fmt::format(

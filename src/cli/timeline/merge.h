@@ -34,6 +34,7 @@ private:
     [[nodiscard]] std::optional<TimelineRow> row_of(const LogLine& line, const Sources& agreeing,
                                                     bool is_forked);
     [[nodiscard]] TimelineRow named_before(LogIndex index, TimelineRow note) const;
+    [[nodiscard]] bool ends_early(const TimelineSource& source) const;
     [[nodiscard]] std::vector<std::string> gaps() const;
 
     std::vector<TimelineSource> sources_;

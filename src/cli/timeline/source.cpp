@@ -117,6 +117,9 @@ bool TimelineSource::take_end() {
     }
     newest_known_ = end.at("newest_index");
     was_lagging_ = end.contains("lagging") && end.at("lagging") == true;
+    if (const nlohmann::json time = end.value("running_at", nlohmann::json{}); time.is_string()) {
+        running_at_ = printable(time.get<std::string>());
+    }
     if (next_line(); !line_.empty()) {
         lines_.fail("more follows the logbook's end; give each logbook as a file of its own");
     }

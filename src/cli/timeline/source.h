@@ -51,6 +51,8 @@ public:
     void advance();
     [[nodiscard]] LogIndex newest_known() const { return newest_known_; }  // once it is at the end
     [[nodiscard]] bool was_lagging() const { return was_lagging_; }        // likewise
+    // The time of its export, if that was at a running console. Likewise.
+    [[nodiscard]] const std::string& running_at() const { return running_at_; }
 
 private:
     [[nodiscard]] LogLine parsed() const;
@@ -66,6 +68,7 @@ private:
     std::optional<LogIndex> index_;
     LogIndex newest_known_ = 0;
     bool was_lagging_ = false;
+    std::string running_at_;
 };
 
 }  // namespace emberline
