@@ -19,6 +19,5 @@ An emptied node has no history until it delivers, so it goes back to its bundle'
 **Cost.** A returning unit no longer restores a lost revocation: the operator runs `revoke`, as when none returns. An emptied unit beside a lost one joins 30 s later or more. A key answer is 1 to 8 bytes longer.
 
 **What stays.** If a needless `go-on` splits the mesh and the earlier side then changes its key, the sides cannot talk. [Calls](split-with-another-key-raises-no-alarm.md) tell both of the split, and have taken the place of labels.
-Views in answers are in the clear. Whoever replays a wrap of a given-up key under a later view can still move a node to it, if its number is greater, until the next `revoke --new-key`.
 
 **Tests.** `GivenUpKey.*`, `TwoGivenUpKeys.*`, and `test_revoke_ends_well_only_on_its_own_key_and_not_on_another_with_as_great_a_number`.

@@ -11,6 +11,6 @@ Two simpler rules were judged on paper. "Take no key while the order works" leav
 
 **Cost.** 2 bytes a wrap, and a bit in each answer, call and greeting. A unit with a lost view that has also missed a key rejoins at least 70 s later.
 
-**Left.** The stray with the later key raises the alarm, and the mesh none, since it cannot read it. Answers are still in the clear, so a forger with a recorded wrap of the drill can give it another sitting.
+**Left.** The stray with the later key raises the alarm, and the mesh none, since it cannot read it.
 
 **Tests.** `AfterADrill.*`, by radio and by link.

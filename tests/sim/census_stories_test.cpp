@@ -1,5 +1,6 @@
 // Consoles that all want a census, while commands make each one slow.
 #include "sim/stories.h"
+#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -34,6 +35,24 @@ TEST(CensusStory, ConsolesThatWatchDoNotEndASlowCensus) {
             EXPECT_EQ(at.unit(now, unit).state, long_state_of(unit));
         }
     });
+}
+
+// A change of key waits for it, and should come after about 90 s even on a larger field.
+TEST(OpenBug, ACensusUnderLoadEndsInTimeForAChangeOfKey) {
+    Scenario scenario = incident_field();
+    add_load(scenario, nodes(5, 12), 20, TrueTime{}, TrueTime{120s});
+    Mesh mesh{scenario};
+    warm_up(mesh);
+    for (const NodeId unit : mesh.nodes()) {
+        mesh.call(unit, [&](Node& at, Instant) { at.report_state(long_state_of(unit)); });
+    }
+    mesh.run_for(20s);
+    bool waits = true;
+    mesh.call(waiter, [](Node& at, Instant now) { at.want_census(now, true); });
+    for (; waits && mesh.now() < TrueTime{110s}; mesh.run_for(2s)) {
+        mesh.call(waiter, [&](Node& at, Instant) { waits = at.awaits_census(); });
+    }
+    expect_open_bug([&] { EXPECT_FALSE(waits); });
 }
 
 LinkSurvey survey_links(Mesh& mesh) {

@@ -1,4 +1,5 @@
 // After a drill, the register and every card but one are put back. That one has the drill's key or events.
+#include "core/wire/key_answer.h"
 #include "sim/carriers.h"
 #include "sim/simulated_register.h"
 #include "support/open_bug.h"
@@ -16,7 +17,8 @@ protected:
     static constexpr NodeId gateway = node(12);
     static constexpr NodeId stray = node(13);
 
-    explicit AfterADrill(Role of_stray = Role::relay) : scenario(field_with(of_stray)) {}
+    explicit AfterADrill(Role of_stray = Role::relay, MeshOptions options = {})
+        : scenario(field_with(of_stray)), mesh(scenario, std::move(options)) {}
 
     static Scenario field_with(Role of_stray) {
         Scenario made = base_and_valley(GetParam(), 12, 1, 1h, 2h);
@@ -111,7 +113,7 @@ protected:
 
     Agreement real;
     const Scenario scenario;
-    Mesh mesh{scenario};
+    Mesh mesh;
     SimulatedRegister of_drill{scenario, mesh};
     SimulatedRegister restored{scenario, mesh};
     std::vector<NodeId> base = nodes(1, 12);
@@ -236,6 +238,30 @@ TEST_P(AfterADrill, ItDoesSoThoughBothKeysHaveOneNumber) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Either, AfterADrill, testing::Values(Carrier::radio, Carrier::link));
+
+class BesideAForger : public AfterADrill {
+protected:
+    BesideAForger() : AfterADrill(Role::relay, {.spares = {{stray, {0, 0}}}}) {}
+};
+
+TEST_P(BesideAForger, AStraysAnswerThatIsAlteredMovesNobody) {
+    hold_drill([&] { change_key(of_drill); });
+    const KeyName key = key_of(console);
+    KeyAnswer recorded;
+    mesh.on_air = [&](const AirRecord& air) { recorded = read_key_answer(air.frame).value_or(recorded); };
+    mesh.boot(stray);
+    ASSERT_TRUE(mesh.run_until([&] { return recorded.wraps.contains(gateway); }, 2min));
+    mesh.on_air = {};
+    recorded.wraps.at(gateway).sitting = SittingName::unknown;
+    recorded.order_works = true;
+    for (int tries = 0; tries < 10; ++tries) {
+        mesh.transmit(spare_node(0), write_key_answer(recorded));
+        mesh.run_for(1s);
+    }
+    expect_base_on(key);
+}
+
+INSTANTIATE_TEST_SUITE_P(OnAir, BesideAForger, testing::Values(Carrier::radio));
 
 class BesideAStrayConsole : public AfterADrill {
 protected:

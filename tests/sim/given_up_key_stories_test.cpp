@@ -1,8 +1,10 @@
 // One side of a cut changes the key and is lost with the register. The rest go on, with a backup of it.
+#include "core/wire/frame_cipher.h"
 #include "core/wire/history_call.h"
 #include "scenario/provisioning.h"
 #include "sim/simulated_register.h"
 #include "sim/stories.h"
+#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -127,6 +129,39 @@ TEST_F(RecordedCalls, DoNotRaiseTheAlarmOfASplitAgain) {
         mesh.run_for(2s);
         ASSERT_THAT(mesh.status(node(1)).alarms, IsEmpty());
     }
+}
+
+TEST_F(RecordedCalls, OpenBugNorDoThoseThatAForgedLabelOfTheFuturePrompted) {
+    const MeshId id = mesh.host(node(1)).config().mesh;
+    Origin forged{.node = node(99), .view = mesh.status(node(1)).view};
+    Slot present = 0;
+    Bytes call;
+    mesh.on_air = [&](const AirRecord& air) {
+        present = std::max(present, read_label(air.frame).value_or(Label{}).origin.slot);
+        if (const auto heard = read_history_call(id, air.frame);
+            heard && heard->knows_of_split && heard->prompted_at == forged.slot) {
+            call.assign(air.frame.begin(), air.frame.end());
+        }
+    };
+    lost.push_back(node(2));
+    std::ranges::for_each(lost, [&](NodeId one) { mesh.boot(one); });
+    mesh.run_for(4min);
+    forged.slot = present + 8min / stamp_tick;
+    const TrueTime due = mesh.now() + 8min;
+    for (int tries = 0; tries < 600 && call.empty(); ++tries) {
+        mesh.transmit(spare_node(0), FrameCipher{MeshKey{}}.seal(forged, LabelForm::full, Bytes(8)));
+        mesh.run_for(100ms);
+    }
+    ASSERT_FALSE(call.empty());
+    mesh.on_air = {};
+    std::ranges::for_each(lost, [&](NodeId one) { mesh.crash(one); });
+    mesh.run_for(due - mesh.now());
+    ASSERT_THAT(mesh.status(node(1)).alarms, IsEmpty());
+    for (int tries = 0; tries < 5; ++tries) {
+        mesh.transmit(spare_node(0), call);
+        mesh.run_for(2s);
+    }
+    expect_open_bug([&] { EXPECT_THAT(mesh.status(node(1)).alarms, Not(Contains(HasSubstr("split")))); });
 }
 
 TEST_F(GivenUpKey, EveryNodeTellsOfTheSplitIfTheLostSideReturnsWithItsConsole) {

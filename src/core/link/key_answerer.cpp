@@ -165,6 +165,7 @@ Bytes KeyAnswerer::answer(Instant now, ViewNumber view, std::span<const Sitting>
         if (answer.wraps.size() < key_answer_wraps_max && is_owed(now, asker)) {
             answer.wraps[asker.first] = {keys_.wrap_for(asker.first).value(),
                                          sitting_at(sittings, asker.second.view)};
+            answer.wraps[asker.first] = tagged_wrap(keys_.keys().at(answer.number), answer, asker.first);
             asker.second.pace.spend(now);
             const Instant again = asker.second.pace.next();
             asker.second.answer_at =

@@ -1,6 +1,7 @@
 #include "core/wire/key_answer.h"
 
 #include "core/base/formats.h"
+#include "core/service/proof/crypto.h"
 
 namespace emberline {
 
@@ -12,14 +13,26 @@ constexpr std::uint64_t label = wire_format_version;
 
 }  // namespace
 
+OfferedWrap tagged_wrap(const MeshKey& key, const KeyAnswer& answer, NodeId node) {
+    OfferedWrap offered = answer.wraps.at(node);
+    offered.tag = {};
+    const auto tag =
+        hmac_sha256(derive_key<MeshKey>(key, "key answer"),
+                    write_key_answer({answer.number, {{node, offered}}, answer.view, answer.order_works}));
+    std::copy_n(tag.begin(), offered.tag.size(), offered.tag.begin());
+    return offered;
+}
+
 void write_offered_wrap(BitWriter& out, const OfferedWrap& offered) {
     out.bits(static_cast<std::uint64_t>(offered.sitting), sitting_name_bits);
     out.raw(offered.wrap);
+    out.raw(offered.tag);
 }
 
 OfferedWrap read_offered_wrap(BitReader& in) {
     OfferedWrap offered{.sitting = static_cast<SittingName>(in.bits(sitting_name_bits))};
     std::ranges::copy(in.raw(offered.wrap.size()), offered.wrap.begin());
+    std::ranges::copy(in.raw(offered.tag.size()), offered.tag.begin());
     return offered;
 }
 

@@ -7,6 +7,7 @@
 #include "core/base/bits.h"
 #include "core/base/sitting.h"
 #include "core/port/mesh_keys.h"
+#include "core/wire/cipher.h"
 
 namespace emberline {
 
@@ -15,6 +16,7 @@ inline constexpr std::size_t key_answer_wraps_max = 4;
 struct OfferedWrap {
     KeyWrap wrap{};
     SittingName sitting{};  // of the sender's history, in the view of the node that it is for
+    std::array<std::uint8_t, tag_bytes> tag{};
     bool operator==(const OfferedWrap&) const = default;
 };
 
@@ -25,6 +27,9 @@ struct KeyAnswer {
     bool order_works = false;             // likewise
     bool operator==(const KeyAnswer&) const = default;
 };
+
+// Its wrap for that node, with a tag over all that the answer tells it. `key` is the one that is wrapped.
+[[nodiscard]] OfferedWrap tagged_wrap(const MeshKey& key, const KeyAnswer& answer, NodeId node);
 
 void write_offered_wrap(BitWriter& out, const OfferedWrap& offered);
 [[nodiscard]] OfferedWrap read_offered_wrap(BitReader& in);

@@ -124,6 +124,11 @@ std::optional<std::string> GoOnOperator::bring_back_voters(Duration limit,
         mesh_.run_for(random_.between(0s, 5s));
     }
     mesh_.run_for(60s);
+    // A unit of another founding shuns its neighbours at once, but halts only after 70 s of that.
+    if (std::ranges::any_of(
+            destroyed_, [this](NodeId voter) { return !mesh_.status(voter).transport.shunned.empty(); })) {
+        mesh_.run_for(30s);
+    }
     for (const NodeId voter : to_be_emptied()) {
         start_empty(voter);
     }

@@ -60,9 +60,9 @@ void KeyStore::load_key(const Records& records) {
     }
 }
 
-bool KeyStore::unwrap(KeyNumber later, const KeyWrap& wrap) {
+std::optional<MeshKey> KeyStore::open(KeyNumber later, const KeyWrap& wrap) const {
     if (later <= number()) {
-        return false;
+        return std::nullopt;
     }
     std::optional<MeshKey> key = unwrap_key(config_.credentials.own, later, wrap);
     for (const auto* others : {&config_.credentials.generation_keys, &config_.credentials.group_keys}) {
@@ -70,6 +70,11 @@ bool KeyStore::unwrap(KeyNumber later, const KeyWrap& wrap) {
             key = key ? key : unwrap_key(own, later, wrap);
         }
     }
+    return key;
+}
+
+bool KeyStore::unwrap(KeyNumber later, const KeyWrap& wrap) {
+    const std::optional<MeshKey> key = open(later, wrap);
     if (key) {
         add_key(later, *key);
     }
@@ -136,6 +141,10 @@ void KeyStore::hear_key(Instant /*now*/, KeyNumber later) {
 
 void KeyStore::hear_answer(Instant now, const KeyAnswer& answer) {
     const OfferedWrap& offered = answer.wraps.at(config_.id);
+    const std::optional<MeshKey> key = open(answer.number, offered.wrap);
+    if (!key || offered != tagged_wrap(*key, answer, config_.id)) {
+        return;
+    }
     const bool may_be_of_those_left =
         sought_ && now < sought_->until && !answer.order_works && !is_left_behind(sought_->left, answer.view);
     // A stray's history can lead through this node's view, if this card is as old as the drill.
@@ -144,9 +153,8 @@ void KeyStore::hear_answer(Instant now, const KeyAnswer& answer) {
         (are_two_sittings(offered.sitting, sitting_) && !gives_way_to(now, answer))) {
         return;
     }
-    if (unwrap(answer.number, offered.wrap)) {
-        switch_to(answer.number);
-    }
+    add_key(answer.number, *key);
+    switch_to(answer.number);
 }
 
 // The sender's history does not lead through this node's view. As with logs, the mesh is the side whose order

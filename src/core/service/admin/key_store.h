@@ -70,6 +70,7 @@ private:
     [[nodiscard]] bool gives_way_to(Instant now, const KeyAnswer& answer);
     void load_key(const Records& records);
     [[nodiscard]] bool keep(const KeyPage& page, ByteView signed_page);
+    [[nodiscard]] std::optional<MeshKey> open(KeyNumber later, const KeyWrap& wrap) const;
     bool unwrap(KeyNumber later, const KeyWrap& wrap);
     void switch_to(KeyNumber later);
     void go_back();

@@ -3,6 +3,7 @@
 
 #include "core/replica/order/mesh.h"
 #include "core/support/log_rig.h"
+#include "support/open_bug.h"
 
 namespace emberline::order_test {
 namespace {
@@ -36,7 +37,7 @@ protected:
     Mesh mesh{{.nodes = 11, .consoles = 1, .founders = 9}, Seed{1}};
 };
 
-TEST_F(OrderWithAStolenRelay, PastTheLimitItCanSplitTheLog) {
+TEST_F(OrderWithAStolenRelay, OpenBugItCannotSplitTheLog) {
     tell_the_gate(news_for_the_gate());
     ASSERT_EQ(mesh[gate].host->state().log.size(), 1U);
 
@@ -46,7 +47,13 @@ TEST_F(OrderWithAStolenRelay, PastTheLimitItCanSplitTheLog) {
     body.bits(mesh.witness().submitted(Mesh::id(console)), 16);
     other.body = std::move(body).take();
     lie.messages.back() = std::make_shared<const Message>(other);
-    EXPECT_THROW(tell_the_gate(lie), Violation);
+    bool is_split = false;
+    try {
+        tell_the_gate(lie);
+    } catch (const Violation&) {
+        is_split = true;
+    }
+    expect_open_bug([&] { EXPECT_FALSE(is_split); });
 }
 
 TEST(LogWithAStolenRelay, ItCannotStopANodeWithAFalseHash) {

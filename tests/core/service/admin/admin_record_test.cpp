@@ -32,6 +32,9 @@ protected:
     [[nodiscard]] KeyWrap wrap_for_relay() const {
         return read_order_as<KeyPage>(history.pages.front()).value().wraps.at(relay);
     }
+    [[nodiscard]] KeyAnswer answer_with(KeyNumber number, NodeId asker, const KeyWrap& wrap) const {
+        return {number, {{asker, tagged_wrap(history.keys.at(number), {number, {{asker, {wrap}}}}, asker)}}};
+    }
 
     Authority authority{{7}};
     std::map<NodeId, Role> roles{
@@ -112,21 +115,21 @@ TEST_F(Orders, ARevokedNodeGetsNoWrapAndAWrapOpensOnlyForItsHolderAndNumber) {
 
 TEST_F(Orders, AReplacementsWrapDoesNotOpenForTheOldUnit) {
     change({.replaced = {relay}, .added = {{relay, Role::relay}}});
-    keys.hear_answer({}, {1, {{relay, {wrap_for_relay()}}}});
+    keys.hear_answer({}, answer_with(1, relay, wrap_for_relay()));
     EXPECT_EQ(keys.number(), 0);
     EXPECT_TRUE(unwrap_key(authority.node_key(relay), 1, wrap_for_relay()));
 }
 
 TEST_F(Orders, ANodeKeepsOnlyTheNewestKeyAndItsWraps) {
     change({.revoked = {console}});
-    const KeyWrap old_wrap = wrap_for_relay();
+    const KeyAnswer old_answer = answer_with(1, relay, wrap_for_relay());
     deliver_pages();
     keys.switch_to_next();
     ASSERT_TRUE(keys.wrap_for(other_console));
     change({.revoked = {other_console}});
     deliver_pages();
     keys.switch_to_next();
-    keys.hear_answer({}, {1, {{relay, {old_wrap}}}});
+    keys.hear_answer({}, old_answer);
     EXPECT_EQ(keys.keys(), (MeshKeys{{2, history.keys.at(2)}}));
     EXPECT_FALSE(keys.wrap_for(other_console));
     EXPECT_THAT(notices.notices(), testing::SizeIs(1));
@@ -224,7 +227,7 @@ TEST_F(Orders, TheMeshsKeyReplacesTheBundlesOfAnOrderThatWasLost) {
     misled.orders.later_keys[1] = {42};
     KeyStore store{misled, {}, writes, notices};
     change({.revoked = {console}});
-    store.hear_answer({}, {1, {{relay, {wrap_for_relay()}}}});
+    store.hear_answer({}, answer_with(1, relay, wrap_for_relay()));
     EXPECT_EQ(store.keys(), history.keys);
 }
 
@@ -241,7 +244,7 @@ TEST_F(Orders, AKeyIsForTheHolderAndItsSparesAndNotForTheUnitsThatItReplaced) {
         std::string marks;
         for (const NodeConfig& unit : units) {
             KeyStore store{unit, {}, writes, notices};
-            store.hear_answer({}, {newest_key(history), {{relay, {wrap_for_relay()}}}});
+            store.hear_answer({}, answer_with(newest_key(history), relay, wrap_for_relay()));
             marks += store.number() > 0 ? '+' : '-';
         }
         return marks;
@@ -282,7 +285,7 @@ protected:
         for (const Bytes& bytes : history.pages) {
             const KeyPage page = read_order_as<KeyPage>(bytes).value();
             for (const auto& [id, wrap] : page.wraps) {
-                store.hear_answer({}, {page.number, {{unit.id, {wrap}}}});
+                store.hear_answer({}, answer_with(page.number, unit.id, wrap));
             }
         }
         return store.number() > 0;
@@ -303,7 +306,7 @@ TEST_F(GroupedOrders, OnePageRevokesOneOfThreeThousandAndAnswersForAllOthers) {
     }
     const NodeConfig returning = bundle_of(NodeId{14'000});
     KeyStore store{returning, {}, writes, notices};
-    store.hear_answer({}, {1, {{returning.id, {answerer.wrap_for(returning.id).value()}}}});
+    store.hear_answer({}, answer_with(1, returning.id, answerer.wrap_for(returning.id).value()));
     EXPECT_EQ(store.keys(), history.keys);
 }
 

@@ -335,6 +335,19 @@ TEST_F(Proofs, PastTheLimitAnOldCommandIsAuthenticInALogThatARevokedUnitMakesUp)
     EXPECT_EQ(finding, authentic);
 }
 
+TEST_F(Proofs, AnOldCommandThatAThiefStampsAgainIsNotAuthentic) {
+    Message open = stamp({of_length(10, {gate})});
+    const Message close = stamp({of_length(11, {gate})});
+    LogRig misled;
+    misled.log->append(sender, open);
+    misled.log->append(sender, close);
+    open.stamp = close.stamp + 1;
+    misled.log->append(sender, open);
+    misled.sync();
+    EXPECT_EQ(run_check(check_at(config_of(gate), misled, 1).value()), authentic);
+    EXPECT_NE(run_check(check_at(config_of(gate), misled, 3).value()), authentic);
+}
+
 TEST_F(Proofs, InAMeshThatBeganWithoutThemEachConsoleNeedsThemFromItsFirst) {
     const Entry open{.payload = bytes_of("open"), .targets = {gate}};
     inject(open);
