@@ -12,7 +12,6 @@ Three that promised a wrong answer were real, and are fixed: [a late start betwe
 - A console that started at the present can probably never take or release a subject.
 - The story of two logs whose gaps complete each other passes by radio even without its cure, so the radio may serve doubted entries. The fault search's copied field did not fail in 16 seeds without sittings.
 - `CountermandModel` with plain keys lets an older urgent command follow at seed 23904, which is untraced. With "open" alone it loses one to a doubt at seed 1110.
-- `swarm --first 971000246 --trait go_on` fails: a voter of a given-up founding halts after 70 s, and the simulated operator looks once, at 60 s.
 - Seen once: an "open" followed its urgent "close" after repeated freezes of 8 s, and a console that had long been frozen died.
 - A console with an empty log, beside one relay and with the order stopped, fetched nothing in 87 s.
 - At a third console, a zone's urgent "sound" may stop a retried "open" to its gate. The audit's clients make no dated keys.
@@ -39,7 +38,7 @@ None has a known way to a wrong answer.
 - Under long collection waits, answers to NACKs cost twice as much, so a debt feeds itself. The hub judges the debt by the consoles' balances, which show 29 on an even field that keeps the bound.
 - Symbols of a checkpoint that is not yet whole are passed on before the order has judged it. A node adopts none unjudged.
 - A border node may starve the units behind it after `go-on`. If `go-on` keeps an order and gives up its pages, and no console is left, a new one may lack the survivors' key.
-- A forged key answer could replay a given-up wrap with a greater number, and so cut a node off. A given-up order may be logged again without its key.
+- A given-up order may be logged again without its key.
 - `Verifier::look_again` walks the rest of the log in one go, which may stall a node. A card's stalls of over 8 s are not remembered.
 - `revoke` under load on 300 nodes or more may need over its default 600 s, and is untried on a log of 72 hours.
 - One rezoned relay of 12 gave no receipt in 150 s on 300 nodes, after two changes of key. That was before the roster moved to the log, and a story of 14 nodes does not show it.
