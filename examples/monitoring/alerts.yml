@@ -53,6 +53,16 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A target failed a command from {{ $labels.instance }}"
+      - alert: EmberlineCommandOverridden
+        expr: >-
+          increase(emberline_commands_overridden_total[5m]) > 0
+          or (emberline_commands_overridden_total > 0
+              unless emberline_commands_overridden_total offset 5m)
+          or (emberline_commands_overridden_total > 0
+              and emberline_uptime_seconds < 300)
+        labels: {severity: warning}
+        annotations:
+          summary: "Nobody acts on a command from {{ $labels.instance }}"
       - alert: EmberlineCommandUnconfirmed
         expr: >-
           increase(emberline_commands_unconfirmed_total[5m]) > 0

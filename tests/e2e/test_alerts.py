@@ -36,3 +36,7 @@ def test_a_cut_off_console_that_keeps_restarting_fires_an_alert(fires):
 
 def test_one_restart_fires_none(fires):
     assert not fires({'emberline_uptime_seconds{job="emberline"}': "900+5x20 0+5x39"})
+
+
+def test_an_overridden_command_fires_an_alert(fires):
+    assert fires({'emberline_commands_overridden_total{job="emberline"}': "0x20 1x39"})

@@ -41,7 +41,8 @@ bool may_be_outdated(const json& unit) {
         return !unit.value("wanted_known", true);
     }
     const json& age = wanted.at("age_max_s");
-    if (!age.is_null() && unit.at("state_age_s") > age.get<double>() - move_s_max) {
+    if (wanted.at("receipt") == "disputed" ||
+        (!age.is_null() && unit.at("state_age_s") > age.get<double>() - move_s_max)) {
         return true;
     }
     return wanted.at("text") != unit.at("state") &&
@@ -56,12 +57,14 @@ std::string label_of(const json& unit) {
     if (unit.at("heard") != true) {
         return name + (unit.at("heard") == false ? ": SILENT" : ": unknown");
     }
-    if (const json& wanted = wanted_of(unit); !wanted.is_null() && wanted.at("receipt") == "failed") {
+    const json& wanted = wanted_of(unit);
+    if (!wanted.is_null() && wanted.at("receipt") == "failed") {
         return name + ": FAILED";
     }
-    return unit.at("state").is_null()
-               ? name
-               : name + (may_be_outdated(unit) ? ": UNCONFIRMED, was " : ": ") + state_words(unit);
+    if (unit.at("state").is_null()) {
+        return !wanted.is_null() && may_be_outdated(unit) ? name + ": UNCONFIRMED" : name;
+    }
+    return name + (may_be_outdated(unit) ? ": UNCONFIRMED, was " : ": ") + state_words(unit);
 }
 
 std::string remarks_on(const json& unit) {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <boost/algorithm/string/predicate.hpp>
 #include <boost/algorithm/string/split.hpp>
 
 #include "core/base/names.h"
@@ -38,6 +39,12 @@ NodeId parse_unit(std::string_view word, const RosterLog& roster) {
                                      fmt::underlying(ids[0]), fmt::underlying(ids[1]), in_quotes(word)));
     }
     return ids.front();
+}
+
+bool is_spelled_so(std::string_view name, const RosterLog& roster) {
+    return std::ranges::any_of(roster.called(name), [&](NodeId unit) {
+        return boost::iequals(roster.name_at(unit, end_of_log), trimmed(name));
+    });
 }
 
 void add_members(const std::vector<std::string>& zones, const RosterLog& roster, Targets& targets) {
@@ -84,7 +91,8 @@ Targets parse_targets(std::string_view list, const RosterLog& roster) {
     std::set<NodeId> numbered;
     std::set<NodeId> called;
     for (const std::string& word : words) {
-        if (const auto fault = minus_sign_fault(word); fault && !parse_number<std::int64_t>(trimmed(word))) {
+        if (const auto fault = minus_sign_fault(word);
+            fault && !parse_number<std::int64_t>(trimmed(word)) && !is_spelled_so(word, roster)) {
             throw InputError("the targets have " + *fault);
         }
         const std::string typed = former_name(word);  // the prefix must not count towards a zone's length

@@ -27,10 +27,10 @@ export function ask(question, yes) {
 
 // Gives a test of whether these buttons have stood still, and in the open, for long enough to be aimed at.
 // `meaning` tells what they act on.
-export function watchButtons(id, meaning) {
+export function watchButtons(selector, meaning = () => null) {
   let [layout, since] = ["", 0];
   const isSteady = () => {
-    const places = [...byId(id).children].map((button) => [button.value, button.getBoundingClientRect()]);
+    const places = [...document.querySelectorAll(selector)].map((button) => [button.value, button.getBoundingClientRect()]);
     const present = JSON.stringify([meaning(), byId("asking").open, places]);
     if (present !== layout) {
       [layout, since] = [present, performance.now()];

@@ -221,8 +221,8 @@ export function startBoard(draw) {
     const pressed = target.closest("button");
     return pressed && act(pressed, detail > 0);
   });
-  const onOutcome = async (target) => {
-    const answer = target.matches(".seen") ? markSeen(target.value) : onClickInList({ target });
+  const onOutcome = async (target, isTap) => {
+    const answer = target.matches(".seen") ? markSeen(target.value) : onClickInList(target, isTap);
     redraw();
     await answer;
     redraw();
@@ -232,7 +232,7 @@ export function startBoard(draw) {
   onButton("zones", ({ value }) => choose(value === chosen.zone ? {} : { zone: value }));
   onButton("unchoose", () => choose({}));
   byId("headline").addEventListener("click", () => choose({})); // the gravest are at the top of the list
-  const isSteady = watchButtons("actions", () => chosen.target);
+  const isSteady = watchButtons("#actions button", () => chosen.target);
   onButton("actions", (pressed, isTap) => send(pressed.value, isTap && !isSteady() && questionFor(pressed)));
   onButton("recent", onOutcome);
   onButton("chosen-sent", onOutcome);

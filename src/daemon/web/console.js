@@ -169,7 +169,7 @@ function takeTokenFromLink() {
 }
 
 byId("send").addEventListener("submit", send);
-byId("commands").addEventListener("click", onClickInList);
+byId("commands").addEventListener("click", ({ target, detail }) => onClickInList(target, detail > 0));
 byId("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   keepToken(byId("token").value);

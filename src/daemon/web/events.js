@@ -1,7 +1,7 @@
 // What sensors have reported. An event stays in the banner until somebody at this browser has seen it.
 
 import { byId, call, element, factsOf, show, spanOf } from "./page.js";
-import { nameOf } from "./roster.js";
+import { nameThen } from "./roster.js";
 
 const KEPT_MAX = 2048;
 const SHOWN_MAX = 50;
@@ -9,6 +9,7 @@ const SEEN_SHOWN = 3;
 const NEW_S = 5;
 
 let events = []; // oldest first
+let drawn = new Set(); // their ids
 let source = null;
 
 function unseenEvents() {
@@ -30,13 +31,14 @@ export async function refreshEvents(status) {
 }
 
 export function markEventsSeen() {
-  localStorage.setItem("seen-events", events.map(({ id }) => id).join());
+  const hidden = new Set(unseenEvents().filter(({ id }) => !drawn.has(id)));
+  localStorage.setItem("seen-events", events.filter((event) => !hidden.has(event)).map(({ id }) => id).join());
 }
 
 export function eventHeadline() {
   const unseen = unseenEvents();
   const last = unseen.at(-1);
-  return last && ["bad", ...factsOf([unseen.length > 1 && `${unseen.length} events`, nameOf(last.node), last.text])];
+  return last && ["bad", ...factsOf([unseen.length > 1 && `${unseen.length} events`, nameThen(last), last.text])];
 }
 
 // It may have waited on its way for a time that nobody knows.
@@ -48,9 +50,10 @@ function ageOf(event) {
 export function showEvents() {
   const unseen = unseenEvents();
   const shown = unseen.length > 0 ? unseen.slice(-SHOWN_MAX) : events.slice(-SEEN_SHOWN);
+  drawn = new Set(shown.map(({ id }) => id));
   byId("events").hidden = events.length === 0;
   byId("events-seen").hidden = unseen.length === 0;
   show("event-rows", ...shown.reverse().map((event) => element("li", "",
-    element("bdi", "name text", nameOf(event.node)), element("span", "facts", ageOf(event)), element("div", "detail text", event.text))),
+    element("bdi", "name text", nameThen(event)), element("span", "facts", ageOf(event)), element("div", "detail text", event.text))),
     ...(unseen.length > SHOWN_MAX ? [element("li", "", `and ${unseen.length - SHOWN_MAX} earlier ones`)] : []));
 }

@@ -37,9 +37,9 @@ function targetsInForm() {
 }
 
 function isMeantFor(text, targets) {
-  const words = targets.toLowerCase().split(",").map(folded);
+  const words = targets.split(",").map(folded);
   const zoneIn = (word) => word.match(/^zone:-?(.+)/)?.[1];
-  const unitCalled = (word) => allUnits().find(({ node, name }) => [String(node), folded(name?.toLowerCase() || "")].includes(word)) || {};
+  const unitCalled = (word) => allUnits().find(({ node, name }) => [String(node), folded(name || "")].includes(word)) || {};
   const units = words.filter(Boolean).flatMap((word) => (zoneIn(word) ? membersOf(zoneIn(word)) : unitCalled(word)));
   return isMeant(text, [...new Set(units)], words.map(zoneIn).filter(Boolean).join(" and ") || undefined);
 }

@@ -19,7 +19,7 @@ function entryRow(entry) {
   const facts = [
     entry.time && `${entry.time_estimated ? "about " : ""}${timeOfDay(entry.time)}`,
     entry.verdict === "order" ? "for the mesh itself" : `from ${nameOf(entry.console)}`,
-    ...addressOf(entry, entry.targets),
+    ...addressOf(entry),
     entry.repeat_of && `first at index ${entry.repeat_of}`,
     entry.if_quiet_since !== null && `if quiet since index ${entry.if_quiet_since}`,
     entry.expires_after_s !== null && `expiry ${spanOf(entry.expires_after_s)}`,

@@ -2,7 +2,7 @@
 
 import { actionIn, countOf, hasPosition } from "./kinds.js";
 import { element, factsOf } from "./page.js";
-import { addressOf, nameOf } from "./roster.js";
+import { addressOf, nameOf, nameThen } from "./roster.js";
 import { allRows, isInFlight, keepRows } from "./rows.js";
 import { UNDER_WAY, isForTheMesh, retryButton, timeOf } from "./sent.js";
 import { unitWith, wantedOf } from "./units.js";
@@ -16,7 +16,7 @@ const NOT_SENT = {
 };
 
 function namesOf(receipts) {
-  const names = receipts.slice(0, NAMES_SHOWN).map(({ target, name, reason }) => `${name || nameOf(target)}${reason ? ` (${reason})` : ""}`);
+  const names = receipts.slice(0, NAMES_SHOWN).map((receipt) => `${nameThen(receipt)}${receipt.reason ? ` (${receipt.reason})` : ""}`);
   return names.join(", ") + (receipts.length > NAMES_SHOWN ? ` and ${receipts.length - NAMES_SHOWN} more` : "");
 }
 
@@ -80,7 +80,7 @@ export function drawOutcome(row, answers) {
   const { command, press } = row;
   const [word, why] = outcomeOf(row, answers);
   const typed = new URLSearchParams(press?.query).get("targets");
-  const address = command ? addressOf(command, command.receipts.map(({ target }) => target))
+  const address = command ? addressOf(command)
     : [typed && `to ${/^\d+$/.test(typed) ? nameOf(Number(typed)) : typed}`];
   const seen = Object.assign(element("button", "seen quiet", "Dismiss"), { value: keyOf(row) });
   const mayRetry = word === "unknown" && press && (!command || (row.isLost && command.state !== "accepted"));

@@ -9,14 +9,18 @@ let hasLoaded = false;
 
 export const nameOf = (node) => names.get(node) || `node ${node}`;
 
-export const folded = (name) => name.normalize("NFKC").split(/[\s_-]/).filter(Boolean).join("-");
+// A receipt or an event keeps the name of its time, which may be another unit's by now.
+export const nameThen = ({ name, target, node }) => name || nameOf(target ?? node);
+
+export const folded = (name) => name.normalize("NFKC").toLowerCase().split(/[\s_-]/).filter(Boolean).join("-");
 export const mayBeName = (text) => !hasLoaded || [...names.values()].some((name) => folded(name) === folded(text));
 
 // The name that the page shows, since the console may know that it has passed to another unit. The id stands in
 // for one that the console would read as something else.
 export function targetFor(node) {
   const name = names.get(node);
-  const isClear = name && !/^\d+$|^zone:|,/i.test(name) && [...names.values()].filter((each) => each === name).length === 1;
+  const isClear = name && !/^\d+$|^zone:|,/i.test(name)
+    && [...names.values()].filter((each) => folded(each) === folded(name)).length === 1;
   return isClear ? name : String(node);
 }
 
@@ -39,8 +43,9 @@ export function forgetRoster() {
 }
 
 // Of a command or an entry.
-export function addressOf({ zone, subject, zone_except: except = [] }, targets) {
+export function addressOf({ zone, subject, zone_except: except = [], receipts, targets }) {
   const but = except.length > 0 ? ` except ${except.map(nameOf).join(", ")}` : "";
-  const units = zone ? `zone:${zone}${but}` : targets.map(nameOf).join(", ");
+  const named = targets?.map((target) => receipts?.find((each) => each.target === target) || { target }) || receipts;
+  const units = zone ? `zone:${zone}${but}` : named.map(nameThen).join(", ");
   return [units && `to ${units}`, subject && `about ${subject}`];
 }

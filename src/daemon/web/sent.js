@@ -1,5 +1,6 @@
 // The list of this console's commands: the newest, and older ones that are still open or have gone wrong.
 
+import { ask, watchButtons } from "./ask.js";
 import { element, factsOf, show, spanOf, timeOfDay } from "./page.js";
 import { addressOf } from "./roster.js";
 import { NEWEST_SHOWN, OLDER_SHOWN, allRows, isInFlight, keepRows, refreshRows, tryAgain } from "./rows.js";
@@ -73,7 +74,7 @@ function factsOfCommand({ command, press }) {
     timeOf({ command, press }),
     command.repeat && "by an earlier try",
     isForTheMesh(command) && "for the mesh itself",
-    ...addressOf(command, command.receipts.map((receipt) => receipt.target)),
+    ...addressOf(command),
     command.urgent && "urgent",
     command.if_quiet_since !== null && `if quiet since index ${command.if_quiet_since}`,
     command.expiry_s === null ? "no expiry" : `expiry ${spanOf(command.expiry_s)}`,
@@ -140,8 +141,15 @@ export async function refreshSent(status) {
   }
 }
 
-export async function onClickInList({ target }) {
-  if (target.matches("button.again")) {
+const areRetriesSteady = watchButtons("button.again");
+
+function askToRetry(key) {
+  const text = allRows().find(({ press }) => press?.key === key)?.press.text;
+  return ask(["Send “", element("bdi", "", text), "” again?"], "Send");
+}
+
+export async function onClickInList(target, isTap) {
+  if (target.matches("button.again") && (!isTap || areRetriesSteady() || await askToRetry(target.value))) {
     const answer = tryAgain(target.value);
     showSent();
     await answer;
