@@ -28,7 +28,7 @@ paths:
         - {name: subject, in: query, schema: {type: string}, description: What the command is about. A condition is then on this alone.}
         - {name: if_quiet_since, in: query, schema: {type: string}, description: "An entry's cursor or index. The command applies only if no later entry named its subject, or without one its targets."}
         - {name: if_quiet_hash, in: query, schema: {type: string}, description: "With an index, the `hash` of that entry. Refuse the command unless this console has that very entry."}
-        - {name: handoff, in: query, schema: {type: boolean, default: true}, description: "Refuse a `take` or `release` about a subject, if it would change nothing."}
+        - {name: handoff, in: query, schema: {type: boolean, default: true}, description: "Refuse a `take` or `release` about a subject, if another console holds that, or it has no condition."}
         - {name: require_proof, in: query, schema: {type: boolean}, description: "Sign it even if that takes a second frame."}
         - $ref: "#/components/parameters/wait"
         - $ref: "#/components/parameters/timeout_s"
@@ -423,7 +423,7 @@ components:
     mesh: {name: mesh, in: query, schema: {type: string}, description: Refuse the request in any other mesh.}
     stale: {name: stale, in: query, schema: {type: boolean}, description: Answer even if this node has not caught up.}
     target: {name: target, in: query, schema: {type: string}, description: "An id, a name or `zone:NAME`."}
-    timeout_s: {name: timeout_s, in: query, schema: {type: number, maximum: 3600}, description: "The default is 60, or 180 for a census, times the radio's slow-down. It ends the request and nothing else."}
+    timeout_s: {name: timeout_s, in: query, schema: {type: number, maximum: 3600}, description: "The default is 60, or 180 for a census, times the radio's slow-down, even past the maximum. It ends the request and nothing else."}
     wait: {name: wait, in: query, schema: {type: string, enum: [queued, accepted, delivered, confirmed]}, description: A submit waits for `accepted` by default.}
 
   responses:
