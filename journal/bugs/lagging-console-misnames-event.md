@@ -6,6 +6,6 @@
 
 **Fix.** It gives a place only while it is in touch with the order, and none before the end of the unit's own log. Otherwise each console places the event once it is in touch itself. The timeline applies a change of name that lies between a note's log and its time.
 
-**Left.** A console that is cut off shows all units by the names that it knows. If it and the unit are both cut off, and it has yet to notice, the event keeps that name.
+**Left.** A console that is cut off shows all units by the names that it knows. If it and the unit are both cut off, and it has yet to notice, the event keeps that name: `EventStory.OpenBugNorDoesOne…` is expected to fail.
 
 **Tests.** `test_a_console_that_has_missed_an_exchange_of_names…` and `EventStory.AConsoleThatIsCutOff…`.

@@ -6,6 +6,6 @@
 
 **Fix.** It moves the waiting events into the new data folder.
 
-**Left.** If the unit changes its id, or its data folder is not beside its bundle, `install` has no folder for them. It then prints them, to be posted again.
+**Left.** If the unit changes its id, or its data folder is not beside its bundle, `install` has no folder for them. It then prints them, to be posted again, and that case of the test is expected to fail.
 
 **Test.** `test_an_event_that_waits_at_a_unit_reaches_the_successors_console`.

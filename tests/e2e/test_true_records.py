@@ -10,6 +10,7 @@ import uuid
 
 import pytest
 from live_mesh import PATIENCE_S, eventually
+from open_bug import open_bug, promise
 from small_cluster import rows_of
 from test_bridge_faults import Proxy
 from test_console_page_faults import boot, report
@@ -253,10 +254,11 @@ def test_nor_is_an_export_at_one_that_is_cut_off(mesh, run):
     assert "may go on after entry 1" in gaps_of(run, console.data)
 
 
-def test_an_event_that_waits_at_a_unit_reaches_the_successors_console(make_mesh, cli):
+@pytest.mark.parametrize("data", ["unit/data", pytest.param("elsewhere", marks=open_bug)])
+def test_an_event_that_waits_at_a_unit_reaches_the_successors_console(make_mesh, cli, data):
     mesh = make_mesh(consoles=1, relays=1)
     console, sensor = mesh.nodes
-    sensor.bundle, sensor.data = shutil.copytree(sensor.bundle, mesh.folder / "unit/bundle"), mesh.folder / "unit/data"
+    sensor.bundle, sensor.data = shutil.copytree(sensor.bundle, mesh.folder / "unit/bundle"), mesh.folder / data
     mesh.start()
     sensor.log(console.send("close", wait="delivered")["index"])
     old_mesh = console.status()["mesh"]
@@ -265,7 +267,9 @@ def test_an_event_that_waits_at_a_unit_reaches_the_successors_console(make_mesh,
     sensor.stop()
     cli("successor", "nodes.csv", "--out", "heirs", "--bundle", sensor.bundle, "--data", sensor.data,
         "--abandon-mesh", old_mesh)
-    assert "fire" in cli("install", "heirs/2", "--to", sensor.bundle).stderr
+    told = cli("install", "heirs/2", "--to", sensor.bundle).stderr
+    assert "fire" in told
+    promise("will send them" in told)
     assert "fire" not in cli("install", "heirs/2", "--to", sensor.bundle).stderr
     console.bundle, console.data = mesh.folder / "heirs/1", mesh.folder / "data/heir"
     for node in mesh.nodes:

@@ -1,6 +1,7 @@
 // Sensors tell the consoles, outside the order.
 #include "sim/simulated_register.h"
 #include "sim/stories.h"
+#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -173,6 +174,18 @@ TEST(EventStory, AConsoleThatIsCutOffGivesItNoPlaceBeforeWhatItHasMissed) {
     for (const NodeId console : nodes(1, 2)) {
         mesh.call(console, [](Node& at, Instant now) { EXPECT_EQ(at.events(now).at(0).heard_before, 2U); });
     }
+}
+
+TEST(EventStory, OpenBugNorDoesOneThatHasYetToNoticeItsCut) {
+    Mesh mesh{field(yard_of(9), 2)};
+    warm_up(mesh);
+    mesh.cut(FaultKind::partition, nodes(2, 3));
+    mesh.submit(node(1), "missed");
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.delivered_count(node(1)) == 1; }, 30s));
+    raise_at(mesh, node(2), "FIRE");
+    std::optional<LogIndex> place;
+    mesh.call(node(2), [&](Node& at, Instant now) { place = at.events(now).at(0).heard_before; });
+    expect_open_bug([&] { EXPECT_NE(place, 1U); });
 }
 
 TEST(EventStory, AConsoleThatSleptTellsItAgain) {
