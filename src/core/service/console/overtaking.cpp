@@ -57,6 +57,14 @@ bool may_come_to_share(const BookedCommand& command, const BookedCommand& urgent
     return is_to_zone(command) || command.submission.by_name || is_to_zone(urgent);
 }
 
+// What is left of the urgent one would void a retry whole that has no target to leave out for it.
+bool is_missed_by(const BookedCommand& command, const BookedCommand& urgent,
+                  const std::vector<NodeId>& left) {
+    return command.progress.cancelled_by != urgent.progress.ticket &&
+           std::ranges::none_of(command.submission.targets,
+                                [&](NodeId unit) { return std::ranges::binary_search(left, unit); });
+}
+
 bool is_open(Claim claim) {
     return claim == Claim::undecided || claim == Claim::standing;
 }
@@ -89,6 +97,11 @@ std::optional<Yields> how_to_yield(const BookedCommand& command, const BookedCom
 bool is_in_log(const BookedCommand& command) {
     const CommandUpdate& progress = command.progress;
     return progress.index && !(progress.is_repeat && progress.verdict == Verdict::overridden);
+}
+
+bool is_stamped(const BookedCommand& command) {
+    const CommandState state = command.progress.state;
+    return state == CommandState::pending || (state == CommandState::accepted && !command.progress.index);
 }
 
 // False if it has none left.
@@ -525,26 +538,22 @@ std::set<TryMark> Overtaker::marks_of(const BookedCommand& urgent, Naming naming
         const auto ended_before = [&, ended_at = command.ended_at](const BookedCommand& other) {
             return is_settled(state) && ended_at <= other.sequence;
         };
-        const bool is_stamped =
-            state == CommandState::pending || (state == CommandState::accepted && !command.progress.index);
+        const bool has_cover = cover && !leaves_an_addressee(cover->urgent.submission, command.submission);
         if (!has_key(command) || is_in_log(command) ||
-            (naming == Naming::unstamped && is_stamped && !command.may_yield) ||
+            (naming == Naming::unstamped && is_stamped(command) && !command.may_yield) ||
             (naming == Naming::overtaken && (ended_before(urgent) || command.submission.urgent)) ||
             !precedence_.is_older(command, passer) ||
-            (cover && ended_before(cover->urgent) && precedence_.is_older(command, *cover))) {
+            (has_cover && ended_before(cover->urgent) && precedence_.is_older(command, *cover))) {
             continue;
         }
-        if (cover && ended_before(urgent) && command.progress.cancelled_by == cover->urgent.progress.ticket) {
+        if (has_cover && ended_before(urgent) &&
+            command.progress.cancelled_by == cover->urgent.progress.ticket) {
             continue;
         }
         if (leaves_an_addressee(urgent.submission, command.submission)) {
             continue;  // the log knows no kinds, and would take those from its retry too
         }
-        // What is left of the urgent one would void a retry whole that has no target to leave out for it.
-        const bool is_missed =
-            naming == Naming::unstamped && command.progress.cancelled_by != urgent.progress.ticket &&
-            std::ranges::none_of(command.submission.targets,
-                                 [&](NodeId unit) { return std::ranges::binary_search(left, unit); });
+        const bool is_missed = naming == Naming::unstamped && is_missed_by(command, urgent, left);
         if (!is_missed && takes_a_target(urgent.submission, command.submission)) {
             tries_.add_marks(command, marks);
         } else if (may_come_to_share(command, urgent) && (!ended_before(urgent) || names_a_zone(command) ||

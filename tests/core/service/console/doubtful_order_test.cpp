@@ -242,6 +242,24 @@ TEST(KeyDate, ASoundThatMayBeForGatesTooStopsAnOpenButNoClose) {
     EXPECT_EQ(third.state(third.submit(close)), queued);
 }
 
+TEST(KeyDate, OpenBugASoundLeavesAGateItsRetriedOpen) {
+    ConsoleRig second{1, NodeId{1}};
+    ConsoleRig third{2, NodeId{2}};
+    third.members = [](const Entry&) { return std::vector{pump, valve}; };
+    third.boot();
+    Submission sound = dated(20, urgent("sound", {pump, valve}));
+    sound.zone = "north";
+    sound.moves = Moves::sirens;
+    second.admit();
+    second.submit(sound);
+    third.deliver(second.stamp_entry());
+    Submission open = first_open();
+    open.first_try = false;
+    open.addressees = {pump};
+    const Ticket ticket = third.submit(open);
+    expect_open_bug([&] { EXPECT_EQ(third.state(ticket), queued); });
+}
+
 Submission retried_stop() {
     Submission stop = dated(10, urgent("stop", {pump, valve}));
     stop.ends_protection = true;

@@ -245,6 +245,27 @@ TEST(Precedence, AndUnitsOfAThirdKindCostThatCloseNothing) {
     }
 }
 
+TEST(Precedence, ACloseNamesTheExpiredOpenThatASoundBeforeItDidNot) {
+    ConsoleRig rig;
+    ConsoleRig other{1, NodeId{2}};
+    Submission open = keyed('1', to_north(lasting("open", {gate, siren, NodeId{6}})));
+    Submission sound = to_north(urgent("sound", open.targets));
+    open.expiry = expiry_default;
+    open.addressees = sound.bystanders = {gate};
+    open.bystanders = sound.addressees = {siren};
+    rig.submit(open);
+    rig.queue().on_timer(rig.now += expiry_default);
+    rig.admit();
+    for (const Submission& later : {sound, to_north(urgent("close", open.targets))}) {
+        rig.submit(later);
+        const StoredEntry entry = rig.stamp_entry();
+        rig.queue().on_accepted(rig.now, entry.stamp);
+        rig.deliver(entry);
+        other.deliver(entry);
+    }
+    EXPECT_EQ(other.state(other.submit(open)), unsent);
+}
+
 TEST(Precedence, SoDoesASoundToTheSirensAlone) {
     ConsoleRig rig;
     Submission close = to_north(lasting("close", {gate}));
