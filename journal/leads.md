@@ -11,10 +11,10 @@ Three that promised a wrong answer were real, and are fixed: [a late start betwe
 - A retry that is sent whole by a console which lacks its countermand is `overridden` at all its targets.
 - A console that started at the present can probably never take or release a subject.
 - The story of two logs whose gaps complete each other passes by radio even without its cure, so the radio may serve doubted entries. The fault search's copied field did not fail in 16 seeds without sittings.
-- `CountermandModel` with plain keys lets an older urgent command follow at seed 23904, which is untraced. With "open" alone it loses one to a doubt at seed 1110.
+- `CountermandModel` with dated keys leaves two commands open at a console that is up to date, at seed 34809. They may be countermands that the model gave no turn. No other seed up to 60,000 failed.
 - Seen once: an "open" followed its urgent "close" after repeated freezes of 8 s, and a console that had long been frozen died.
 - A console with an empty log, beside one relay and with the order stopped, fetched nothing in 87 s.
-- At a third console, a zone's urgent "sound" may stop a retried "open" to its gate. The audit's clients make no dated keys.
+- The audit's clients make no dated keys.
 - A replaced console that stays on has commands accepted for up to 33 s. Two of four voters that restart in an idle mesh delayed a confirmation by 75 s.
 
 ## Faults that nobody has combined
