@@ -4,6 +4,8 @@
 
 **Cause.** [A fix](safe-event-repeats.md) let no new unit run a safe event that the old one may have run. And a new unit reports no failure of such a command.
 
-**Fix.** A safe "stop" begins nothing, so the new unit runs it. Any other safe event may be a sounding: if it is the last command, it fails as "interrupted". A console that has the old unit's "done" keeps that.
+**Fix.** A safe "stop" begins nothing, so the new unit runs it.
 
-**Tests.** `ActModel`, restored; `Siren.ThatIsSwapped…` and `Event.ThatIsSafeAndMayHaveHappened…`.
+**Left.** Any other safe event may be a sounding, and is neither run nor answered. Reporting it as "interrupted" was tried and undone: after a plain swap, the table showed a confirmed sounding as failed.
+
+**Tests.** `ActModel`, restored, and `Siren.ThatIsSwapped…`. `ActOpenBug.ASafeSound…` is expected to fail.

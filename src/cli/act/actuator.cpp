@@ -546,11 +546,8 @@ std::optional<Pending> Actuator::settle() {
             if (command.seen.precedes_skipped) {  // its node takes no report on it
                 around_.raise_event(fmt::format("dropped command {}", command.index));
             }
-            // A unit that this one replaces may have carried out those from before its installation. Only
-            // the sender of a last safe event is told of that doubt.
-            const bool is_last_safe_event = command.is_safe && command.may_have_happened &&
-                                            fate == fates.end() && !command.seen.is_inherited;
-            if ((!command.seen.before_installation || is_last_safe_event) && !command.seen.reported) {
+            // A unit that this one replaces may have carried out those from before its installation.
+            if (!command.seen.before_installation && !command.seen.reported) {
                 reports.push_back({command.cursor, false, reason});
             }
         }

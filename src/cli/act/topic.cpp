@@ -211,9 +211,12 @@ bool means_schedule(std::string_view text, const Topic& topic, const std::vector
     while (text.find('=') != std::string_view::npos) {
         const std::string_view before = trimmed(take(text, text.find('=')));
         take(text, text.find_first_not_of(blanks, 1));
+        const std::string_view value = text.substr(0, text.find_first_of(word_ends));
+        const bool is_word = !value.empty() && boost::all(value, boost::is_alpha(std::locale::classic()));
+        const bool may_be_unit = !before.empty() && starts_with_digit(before.substr(before.size() - 1));
         if (before.ends_with(any_unit) || ends_in_name(before, unit_names) ||
-            (!topic.actions.empty() &&
-             (looks_like_unit(before, topic, unit_names) || looks_like_time(text)))) {
+            (!topic.actions.empty() && (looks_like_unit(before, topic, unit_names) || looks_like_time(text) ||
+                                        (may_be_unit && !is_word)))) {
             return true;
         }
     }

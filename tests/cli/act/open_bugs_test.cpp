@@ -41,5 +41,17 @@ TEST(ActOpenBug, ACloseIsNotDoneWithoutATopicThatFirstStartsLater) {
     expect_open_bug([&] { EXPECT_EQ(gate.reports, Words{"1 door failed"}); });
 }
 
+TEST(ActOpenBug, ASafeSoundThatMayHaveHappenedAtTheOldUnitIsAnsweredSo) {
+    Topic topic = siren_topic();
+    topic.safe = "sound";
+    UnitRig siren{topic};
+    siren.add("sound");
+    siren.add("sound");
+    siren.swap();
+    siren.step_at({1, 10, 30});
+    EXPECT_EQ(siren.moves, Words{});
+    expect_open_bug([&] { EXPECT_EQ(siren.reports, Words{"2 interrupted"}); });
+}
+
 }  // namespace
 }  // namespace emberline::act

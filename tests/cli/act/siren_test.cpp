@@ -179,17 +179,6 @@ TEST(Event, ThatIsSafeHappensOnceThoughItsUnitIsSwapped) {
     EXPECT_EQ(siren.moves, Words{"sound"});
 }
 
-TEST(Event, ThatIsSafeAndMayHaveHappenedAtTheOldUnitIsAnsweredSo) {
-    Topic topic = siren_topic();
-    topic.safe = "sound";
-    UnitRig siren{topic};
-    siren.add("sound");
-    siren.add("sound");
-    siren.swap();
-    siren.step_at({1, 10, 30});
-    EXPECT_EQ(std::pair(siren.moves, siren.reports), std::pair(Words{}, Words{"2 interrupted"}));
-}
-
 TEST_F(Siren, ThatIsSwappedRunsAndAnswersAStopThatTheOldOneNeverGot) {
     add("sound");
     add("stop");

@@ -148,9 +148,26 @@ TEST(Gate, DoesNotTakeTheOthersTimeIfWordsMayHideItsOwn) {
 }
 
 TEST(Gate, DoesNotOpenAtOnceForAMistypedTimeOfAnother) {
-    for (const std::string pair :
-         {"gate-3=ten", "north-gate=ten", "Canyon=Twenty-five", "canyon=1O", "north-gate=soon", "dam-3=soon",
-          "Dam 3=soon", "3=soon", "gate3=soon", "ridge3=soon", "reason=fire canyon=ten"}) {
+    for (const std::string pair : {"gate-3=ten",
+                                   "north-gate=ten",
+                                   "Canyon=Twenty-five",
+                                   "canyon=1O",
+                                   "north-gate=soon",
+                                   "dam-3=soon",
+                                   "Dam 3=soon",
+                                   "3=soon",
+                                   "gate3=soon",
+                                   "ridge3=soon",
+                                   "reason=fire canyon=ten",
+                                   "dam2=\"600\"",
+                                   "dam2=l0",
+                                   "dam2=~600",
+                                   "dam2=T+600",
+                                   "dam2=:30",
+                                   "dam2=PT10M",
+                                   "dam2=\uff16",
+                                   "dam2=$DELAY",
+                                   "dam2="}) {
         UnitRig gate;
         gate.add("open " + pair);
         gate.step();
