@@ -11,7 +11,7 @@ Three that promised a wrong answer were real, and are fixed: [a late start betwe
 - A retry that is sent whole by a console which lacks its countermand is `overridden` at all its targets.
 - A console that started at the present can probably never take or release a subject.
 - The story of two logs whose gaps complete each other passes by radio even without its cure, so the radio may serve doubted entries. The fault search's copied field did not fail in 16 seeds without sittings.
-- `CountermandModel` with dated keys leaves two commands open at a console that is up to date, at seed 34809. They may be countermands that the model gave no turn. No other seed up to 60,000 failed.
+- `CountermandModel` with dated keys leaves two commands open at a console that is up to date, at seed 34809. A claim there is settled only at the next clock, and both then go. No other seed up to 60,000 failed.
 - Seen once: an "open" followed its urgent "close" after repeated freezes of 8 s, and a console that had long been frozen died.
 - A console with an empty log, beside one relay and with the order stopped, fetched nothing in 87 s.
 - The audit's clients make no dated keys.
