@@ -249,7 +249,7 @@ def test_a_unit_is_good_only_if_it_is_heard_and_as_wanted(lone_console, browser)
              ({"state": "open", "wanted": {**done, "text": '{"action": "Close"}'}}, "not as wanted"),
              ({"state": "unknown"}, "no position"), ({"state": None, "wanted": None}, "no state"),
              ({"kind": "boom gate", "state": "unknown"}, "no position"),
-             ({"state": "door close, gate unknown"}, "no position"),
+             ({"state": "door close, gate unknown"}, "no position"), ({"state": "gate close, light unknown"}, ""),
              ({"wanted": None, "wanted_known": False}, "wanted unknown"),
              ({"wanted": {**done, "receipt": "delivered"}}, "not done yet"),
              ({"wanted": {**done, "receipt": "disputed"}}, "two units"),

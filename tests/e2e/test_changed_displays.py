@@ -25,7 +25,8 @@ def logged(browser, console):
     return text_of(browser, "#log")
 
 
-def test_the_old_units_done_does_not_vouch_for_a_swapped_gate(site, cli):  # noqa: F811
+@pytest.mark.parametrize("evidence", ["report", "state"])
+def test_the_old_units_done_does_not_vouch_for_a_swapped_gate(site, cli, evidence):  # noqa: F811
     console, gate = site[1], site[2]
 
     def receipt():
@@ -38,9 +39,12 @@ def test_the_old_units_done_does_not_vouch_for_a_swapped_gate(site, cli):  # noq
     cli("provision", "nodes.csv", "--replace", 2)
     shutil.rmtree(gate.data)
     gate.start()
-    eventually(lambda: receipt() == "delivered")
+    eventually(lambda: receipt() == "unknown")
     assert console.command(close)["confirmed"]
-    report(gate, close["index"], "done")
+    if evidence == "report":
+        report(gate, close["index"], "done")
+    else:
+        gate.call("POST", "/v1/state", state="close")
     eventually(lambda: receipt() == "done")
 
 

@@ -252,6 +252,9 @@ WantedCommands::Wanted WantedCommands::find_by_words(Node& node, Instant now, No
     if (has_outcome(last)) {
         outcomes[last.entry.index] = last;
     }
+    if (is_plain && last.is_done_by_former_unit && names_position(last) && state.empty()) {
+        return {LastCommand{last.entry}};  // nothing shows that the new unit has moved
+    }
     if (is_plain) {
         return {last};
     }

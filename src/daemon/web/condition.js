@@ -43,7 +43,7 @@ export function conditionOf(unit, isCurrent, slowdown = 1) {
     [isOpen, AWAITED],
     [isOpposite, ASTRAY],
     [isUntold && position !== action, UNTOLD],
-    [/(^| )unknown(,|$)/i.test(unit.state) && (hasPosition(unit) || !actionsOf(unit)), LOST],
+    [position === "unknown" && (hasPosition(unit) || !actionsOf(unit)), LOST],
     [isLow(unit), LOW],
     [actionsOf(unit) && wanted === undefined, IN_DOUBT],
     [unit.heard === null || !isCurrent || (hasPosition(unit) && unit.state_age_s === null), UNCHECKED],

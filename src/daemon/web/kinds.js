@@ -16,7 +16,9 @@ export const wordFor = (state) => STATE_WORDS.get(state) || state;
 // The action that its state stands for. A unit with several topics names each, as in "gate close, light on".
 export function positionOf({ state }) {
   const topics = (state || "").toLowerCase().split(", ").map((part) => part.split(" "));
-  const word = topics.find(([topic]) => KINDS.has(topic))?.[1] || state?.toLowerCase();
+  const usual = topics.filter(([topic]) => KINDS.has(topic));
+  const lost = usual.find(([topic, position]) => KINDS.get(topic) === BARRIER && position === "unknown");
+  const word = (lost || usual[0])?.[1] || state?.toLowerCase();
   return STATE_ACTIONS.get(word) || word;
 }
 

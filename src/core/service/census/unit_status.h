@@ -22,7 +22,8 @@ struct LastCommand {
     Entry entry;
     ReceiptState receipt = ReceiptState::unknown;
     std::string reason;
-    bool is_receipt_proven = false;  // to this console. Otherwise any unit could have made it up
+    bool is_receipt_proven = false;       // to this console. Otherwise any unit could have made it up
+    bool is_done_by_former_unit = false;  // and not, as far as is known, by its replacement
 };
 
 struct UnitStatus {
