@@ -411,6 +411,57 @@ TEST(CatchUp, AnyLagIsACutAfterASilenceThatOutlastsTheRows) {
     EXPECT_FALSE(asks_after(8s));
 }
 
+// Its neighbours go on speaking, but bring it nothing.
+void wait_in_company(LaggingNode& one, Duration time) {
+    one.node.waiting = 10;
+    for (const Instant end = one.now + time; one.now < end; one.now += 1s) {
+        one.repair.hear_summary(one.now, NodeId{2}, {});
+    }
+}
+
+TEST(CatchUp, AnyLagIsACutAfterAWaitThatOutlastsTheRows) {
+    const auto asks_after = [](Duration wait) {
+        LaggingNode healed;
+        wait_in_company(healed, wait);
+        return healed.asks_within(1s, 10, 10);
+    };
+    EXPECT_TRUE(asks_after(20s));
+    EXPECT_FALSE(asks_after(8s));
+
+    LaggingNode fed;
+    fed.node.waiting = 10;
+    EXPECT_FALSE(fed.asks_within(20s, 0, 10));
+    EXPECT_FALSE(fed.asks_within(1s, 10, 10));
+}
+
+TEST(CatchUp, ALeapOfOneOldStepDoesNotEndSuchACut) {
+    const auto asks_after_leaping = [](std::uint64_t messages) {
+        LaggingNode healed;
+        LaggingNode server;
+        server.node.advance_to(messages);
+        wait_in_company(healed, 20s);
+        healed.repair.hear_summary(healed.now, NodeId{2}, server.repair.summary());
+        for (int turn = 0; turn < 20 && healed.node.adoptions == 0; ++turn) {
+            healed.now += 200ms;
+            BitWriter request;
+            healed.repair.compose_request(healed.now, request);
+            BitReader asked{request.bytes()};
+            server.repair.hear_summary(healed.now, NodeId{3}, {});
+            EXPECT_TRUE(server.repair.hear(healed.now, NodeId{3}, asked));
+            if (server.repair.poll(healed.now) == Urgency::pressing) {
+                BitWriter answer;
+                std::ignore = server.repair.compose(healed.now, answer);
+                BitReader answered{answer.bytes()};
+                EXPECT_TRUE(healed.repair.hear(healed.now, NodeId{2}, answered));
+            }
+        }
+        EXPECT_EQ(healed.node.adoptions, 1);
+        return healed.asks_within(1s, messages + 9, 10);
+    };
+    EXPECT_TRUE(asks_after_leaping(1));
+    EXPECT_FALSE(asks_after_leaping(50));
+}
+
 TEST(CatchUp, ABurstAfterALullIsNoCutIfTheRowsNameAllThatIsMissing) {
     EXPECT_FALSE(LaggingNode{}.asks_within(2s, 25, 30));
     EXPECT_TRUE(LaggingNode{}.asks_within(2s, 25, 3));
