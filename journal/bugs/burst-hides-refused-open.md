@@ -4,7 +4,7 @@
 
 **Cause,** as read. The console reminds a unit of its newest eight failures, and superseded commands count.
 
-**Fix.** It keeps eight of each sort of command, by the first word, or for JSON by all but its numbers. The newest of each sort and unit go first. A request is no longer than before.
+**Fix.** It keeps eight of each sort of command, by the first word, or for JSON by its topic or action. The newest of each sort and unit go first. A request is no longer than before.
 
 **Left.** A request holds 48 reminders, and a console that is off makes none.
 

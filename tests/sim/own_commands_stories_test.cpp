@@ -130,6 +130,7 @@ TEST_F(OwnCommandsStory, AndDozensOfAnotherTopicsCommandsHaveFailedSince) {
     for (std::size_t count = 1; count <= 50; ++count) {
         fail("sign " + std::string(count, 'x'));
         fail(R"({"topic": "lamp", "percent": )" + std::to_string(count) + "}");
+        fail(R"({"text": ")" + std::string(count, 'x') + R"(", "topic": "board"})");
     }
     cut_power_and_lose_gate();
     install_new_gate();

@@ -9,16 +9,18 @@ namespace {
 constexpr unsigned looks_between = 10;
 constexpr std::size_t failures_of_a_sort_max = 8;  // the newest that differ, at one target
 
-// A console knows no topics. Commands of two differ in their first word, or as JSON in more than a number.
-Bytes sort_of(Bytes payload) {
-    const auto is_blank = [](std::uint8_t letter) { return letter <= ' '; };
-    payload.erase(payload.begin(), std::ranges::find_if_not(payload, is_blank));
-    if (!payload.empty() && payload.front() == '{') {
-        std::erase_if(payload, [](std::uint8_t letter) { return letter >= '0' && letter <= '9'; });
-    } else {
-        payload.erase(std::ranges::find_if(payload, is_blank), payload.end());
+// A console knows no topics. Commands of two differ in their first word, or as JSON in their topic or action.
+Bytes sort_of(const Bytes& payload) {
+    constexpr const char* blanks = " \t\r\n";
+    std::string text{payload.begin(), payload.end()};
+    text.erase(0, text.find_first_not_of(blanks));
+    const bool is_json = text.starts_with('{');
+    if (is_json) {
+        const std::size_t topic = text.find(R"("topic")");
+        text.erase(0, topic == std::string::npos ? text.find(R"("action")") : topic);
     }
-    return payload;
+    text.resize(std::min(text.size(), text.find_first_of(is_json ? ",}" : blanks)));
+    return {text.begin(), text.end()};
 }
 }  // namespace
 
