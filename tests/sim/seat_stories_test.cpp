@@ -282,6 +282,28 @@ TEST(SeatStory, AVoterThatStartsAtThePresentWhileItRunsStillMakesUpAQuorum) {
     EXPECT_TRUE(accepts(mesh, 3min));
 }
 
+TEST(SeatStory, UnitsThatStartAtThePresentLeaveTheirSeatsAndGetThemBackOnceEmptied) {
+    Yard yard{5};
+    Mesh& mesh = yard.mesh;
+    const auto empty = [&](NodeId unit) {
+        mesh.crash(unit);
+        mesh.act(ActionKind::wipe_disk, unit);
+        mesh.boot(unit);
+    };
+    for (const NodeId unit : nodes(3, 5)) {
+        ASSERT_TRUE(accepts(mesh));
+        empty(unit);
+        mesh.call(unit, [](Node& relay, Instant now) { relay.start_at_present(now); });
+        mesh.run_for(2min);
+        ASSERT_TRUE(mesh.status(unit).is_late_start);
+    }
+    EXPECT_THAT(mesh.status(node(1)).voters, UnorderedElementsAreArray(nodes(1, 2)));
+    restart(mesh, nodes(1, 5));
+    ASSERT_TRUE(accepts(mesh, 3min));
+    std::ranges::for_each(nodes(3, 5), empty);
+    EXPECT_TRUE(mesh.run_until([&] { return mesh.status(node(1)).voters_to_spare == 2; }, 3min));
+}
+
 TEST(SeatStory, AConsoleThatRestartsCountsNoDeadVoterAsSpare) {
     Mesh mesh{field(yard_of(9), 1)};
     warm_up(mesh);

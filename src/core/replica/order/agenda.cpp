@@ -177,7 +177,7 @@ VoterSet silent_voter_indexes(const ViewChangeState& view_change) {
 }
 
 VoterSet barred_voter_indexes(const ViewChangeState& view_change) {
-    VoterSet barred = gone_voter_indexes(view_change);
+    VoterSet barred = gone_voter_indexes(view_change) | view_change.resigned();
     for (const NodeId node : view_change.barred().nodes) {
         const std::optional<VoterIndex> voter_index = view_change.view().voter_index_of(node);
         barred |= voter_index && view_change.barred().unseats(node) ? bit(*voter_index) : 0;

@@ -518,8 +518,15 @@ void ViewChangeState::hear_offer(const Notice& notice) {
             hops = static_cast<std::uint8_t>(body.number(hops_order));
         }
     }
-    if (offer.call >= facts_.call.number && keep(notice, body)) {
+    const bool resigns = offer.drawback == Offer::resignation;  // that outlasts its call
+    if ((offer.call < facts_.call.number && !resigns) || !keep(notice, body)) {
+        return;
+    }
+    if (!resigns) {
         facts_.offers[notice.key.author] = offer;
+    } else if (const std::optional<VoterIndex> seat = view_.voter_index_of(notice.key.author)) {
+        facts_.offers.erase(notice.key.author);
+        facts_.resigned |= bit(*seat);
     }
 }
 

@@ -44,6 +44,9 @@ using Hops = std::array<std::uint8_t, voters_max>;
 
 // An answer to a call, or a move. Call 0 stands while a view has empty voter indexes.
 struct Offer {
+    // The drawback of a voter that can never confirm, and so resigns. No volunteer's is as great.
+    static constexpr std::uint64_t resignation = 1U << 20U;
+
     std::uint64_t call = 0;
     BootId boot{};
     std::uint64_t drawback = 0;  // the least is preferred
@@ -148,6 +151,7 @@ public:
         return facts_.call.number > facts_.call_at_bar ? facts_.call.voter_indexes : 0;
     }
     [[nodiscard]] const std::map<NodeId, Offer>& offers() const { return facts_.offers; }
+    [[nodiscard]] VoterSet resigned() const { return facts_.resigned; }
     // The offers of nodes that have no voter index, the best first.
     [[nodiscard]] std::vector<std::pair<NodeId, Offer>> ranked_volunteers() const;
     [[nodiscard]] const std::optional<GoOn>& go_on() const { return facts_.go_on; }
@@ -212,6 +216,7 @@ private:
         Call call;
         std::uint64_t call_at_bar = 0;
         std::map<NodeId, Offer> offers;
+        VoterSet resigned = 0;
     };
 
     [[nodiscard]] const BallotBox& open_box() const {

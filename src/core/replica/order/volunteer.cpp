@@ -49,6 +49,12 @@ void Volunteer::start_view(Instant now, const View& view) {
 void Volunteer::step(Timers& timers, bool is_leaving) {
     ViewChangeState& view_change = common_.view_change;
     const NodeId self = common_.self.node;
+    // Where nobody is left to volunteer, such seats would add up until the rest were no majority.
+    if (const auto seat = common_.view().voter_index_of(self);
+        seat && common_.log.has_given_up_past() &&
+        (silent_voter_indexes(view_change) & ~view_change.resigned() & bit(*seat)) != 0) {
+        view_change.post(self, Offer{view_change.call().number, common_.self.boot, Offer::resignation});
+    }
     const std::size_t open = open_seats(view_change);
     // Once it has offered, its turn stands, so that it answers a further call at once.
     if (open > 0 && view_change.offers().contains(self)) {
