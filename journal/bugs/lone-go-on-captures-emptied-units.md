@@ -8,6 +8,8 @@
 
 At first it looked only at the entries since the last order. The tester of the seats then gave two rightful orders, with a command between them, and a new console joined the voters that the first had given up. It now looks back to the first order (`DeadEnd.*`).
 
+A developer's story found a way round it. While the mesh was still in the view that the order had ended, a new unit followed the relay's decision, and needed no checkpoint. A node with no history now takes such a decision only if it knows the order or a proposal (`LapsedGoOnStory.NorDoesItJoinThatRelay…`).
+
 **Cost.** If the order was rightful and the operator empties the other side, those units join only once the alarm has lapsed. That took 191 s in one run.
 
 **Rejected.** Giving no checkpoint at all: the sound side learns of the split by refusing one. Staying a dead end for good: once the operator has emptied the other side, it is the only history.

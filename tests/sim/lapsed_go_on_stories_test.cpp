@@ -134,6 +134,25 @@ TEST(LapsedGoOnStory, SoItDoesAfterAPowerCut) {
     swap_console_beside_lone_relay(15min, true);
 }
 
+TEST(LapsedGoOnStory, NorDoesItJoinThatRelayIfTheTwoWereHalfOfTheVoters) {
+    const Scenario scenario = field(yard_of(4), 1);
+    Mesh mesh{scenario, {.spares = {{node(1), {}}}}};
+    SimulatedRegister office{scenario, mesh};
+    const auto has_gone_on = [&](NodeId unit) { return mesh.status(unit).view >= go_on_view_step; };
+    warm_up(mesh);
+    mesh.cut(FaultKind::partition, {node(4)});
+    mesh.submit(node(1), "open");
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.delivered_count(node(2)) > 0; }, 1min));
+    office.order_to_go_on(node(4), nodes(1, 3));
+    ASSERT_TRUE(mesh.run_until([&] { return has_gone_on(node(4)); }, 2min));
+    mesh.heal();
+    mesh.run_for(2min);
+    ASSERT_THAT(mesh.status(node(4)).alarms, testing::Contains(testing::HasSubstr("split")));
+    mesh.host(spare_node(0)).install(office.enrol(node(1), Role::console));
+    mesh.boot(spare_node(0));
+    EXPECT_FALSE(mesh.run_until([&] { return has_gone_on(spare_node(0)); }, 2min)) << to_seconds(mesh.now());
+}
+
 // The order was rightful, and the lost units have worked on by themselves until they are switched off.
 class LostSide : public testing::Test, protected Story {
 protected:

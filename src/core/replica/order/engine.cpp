@@ -165,9 +165,12 @@ void Engine::release_pool() {
     timeline_.pool().for_each([&](const Message& message) { released_.push_back(message); });
 }
 
-// The voters that it gave up may still run.
+// The voters that it gave up may still run. A newcomer's log cannot show that, so it waits for a checkpoint,
+// which tells of a dead end.
 bool Engine::refuses(const Decision& decision) const {
-    return decision.goes_on && timeline_.has_reached_view() && timeline_.has_ordered_past(decision);
+    const bool is_newcomer = is_provisional() && !view_change_.go_on() && !view_change_.proposal();
+    return decision.goes_on && timeline_.has_reached_view() &&
+           (is_newcomer || timeline_.has_ordered_past(decision));
 }
 
 void Engine::follow_decisions(Instant now) {

@@ -60,7 +60,7 @@ bool SplitWatch::hear_peer(NodeId peer, bool is_of_earlier_history) {
 
 bool SplitWatch::have_rivals_left() const {
     const auto has_left = [this](NodeId voter) { return voter == self_ || left_.contains(voter); };
-    return !rivals_.empty() && 2 * std::ranges::count_if(rivals_, has_left) >= std::ssize(rivals_);
+    return !rivals_.empty() && std::ranges::all_of(rivals_, has_left);
 }
 
 bool SplitWatch::follow_order(Instant now, Stamp mesh_time, Stamp commit_point,

@@ -31,7 +31,7 @@ public:
 
     // The voters of the earlier side, when it last told of the split. None if they are unknown.
     [[nodiscard]] const std::vector<NodeId>& rivals() const { return rivals_; }
-    // So many have since been emptied, or have come over, that the rest are no majority.
+    // All have since been emptied, or have come over. Fewer may be a swap on a side that works on.
     [[nodiscard]] bool have_rivals_left() const;
 
     // It has refused another history, and has not seen its own go on without that one since.
