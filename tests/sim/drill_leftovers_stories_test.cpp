@@ -96,6 +96,24 @@ protected:
         EXPECT_EQ(demand_progress(mesh, base, 90s, {}), std::nullopt);
     }
 
+    void expect_lost_voters_to_follow(const std::function<void()>& meanwhile) {
+        const std::vector<NodeId> lost = nodes(2, 11);
+        switch_off(lost);
+        mesh.run_for(30s);
+        std::vector<NodeId> named = mesh.status(console).voters;
+        std::erase_if(named, [&](NodeId one) { return mesh.host(one).is_up(); });
+        const ViewNumber ended = mesh.status(console).view;
+        restored.order_to_go_on(console, named);
+        ASSERT_TRUE(mesh.run_until([&] { return mesh.status(console).view > ended; }, 2min));
+        mesh.cut(FaultKind::partition, lost);
+        switch_on(lost);
+        ASSERT_TRUE(mesh.run_until([&] { return mesh.status(gate).view > ended; }, 5min));
+        meanwhile();
+        mesh.run_for(2min);
+        mesh.heal();
+        EXPECT_TRUE(makes_progress(mesh, 1min));
+    }
+
     void raise(NodeId unit, const std::string& text) {
         mesh.call(unit, [&](Node& at, Instant now) { ASSERT_TRUE(at.raise_event(now, text)); });
         mesh.run_for(25s);
@@ -162,20 +180,11 @@ TEST_P(AfterADrill, AMeshThatHasLoggedNothingSinceDoesNotFollowTheDrillsOrderToG
 }
 
 TEST_P(AfterADrill, LostVotersThatHaveResumedByThemselvesStillFollowATrueOrder) {
-    const std::vector<NodeId> lost = nodes(2, 11);
-    switch_off(lost);
-    mesh.run_for(30s);
-    std::vector<NodeId> named = mesh.status(console).voters;
-    std::erase_if(named, [&](NodeId one) { return mesh.host(one).is_up(); });
-    const ViewNumber ended = mesh.status(console).view;
-    restored.order_to_go_on(console, named);
-    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(console).view > ended; }, 2min));
-    mesh.cut(FaultKind::partition, lost);
-    switch_on(lost);
-    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(gate).view > ended; }, 5min));
-    mesh.run_for(2min);
-    mesh.heal();
-    EXPECT_TRUE(makes_progress(mesh, 1min));
+    expect_lost_voters_to_follow([] {});
+}
+
+TEST_P(AfterADrill, SoTheyDoIfTheSurvivorsHaveChangedTheKey) {
+    expect_lost_voters_to_follow([&] { change_key(restored); });
 }
 
 TEST_P(AfterADrill, AUnitThatIsPutBackLateFollowsTheMeshAndNotTheStraysKey) {

@@ -159,12 +159,13 @@ Bytes KeyAnswerer::call(Instant now, ViewNumber view) {
     return write_history_call(config_.mesh, call);
 }
 
-Bytes KeyAnswerer::answer(Instant now, ViewNumber view, std::span<const Sitting> sittings) {
+Bytes KeyAnswerer::answer(Instant now, ViewNumber view, const OrderFeed& order) {
     KeyAnswer answer{.number = keys_.number(), .view = view, .order_works = keys_.order_works()};
     for (auto& asker : askers_) {
         if (answer.wraps.size() < key_answer_wraps_max && is_owed(now, asker)) {
             answer.wraps[asker.first] = {keys_.wrap_for(asker.first).value(),
-                                         sitting_at(sittings, asker.second.view)};
+                                         sitting_at(order.membership().sittings, asker.second.view),
+                                         order.went_on_at(asker.second.view)};
             answer.wraps[asker.first] = tagged_wrap(keys_.keys().at(answer.number), answer, asker.first);
             asker.second.pace.spend(now);
             const Instant again = asker.second.pace.next();

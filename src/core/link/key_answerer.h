@@ -2,6 +2,7 @@
 
 #include "core/base/random.h"
 #include "core/link/key_feed.h"
+#include "core/replica/order/order_feed.h"
 #include "core/wire/key_answer.h"
 
 namespace emberline {
@@ -23,7 +24,7 @@ public:
     // An answer that is due must still wait for `quiet_until`.
     [[nodiscard]] std::optional<Instant> answer_due(Instant now) const;
     [[nodiscard]] Instant quiet_until() const { return next_answer_; }
-    [[nodiscard]] Bytes answer(Instant now, ViewNumber view, std::span<const Sitting> sittings);
+    [[nodiscard]] Bytes answer(Instant now, ViewNumber view, const OrderFeed& order);
 
 private:
     // Lets something happen at once, and then ever more rarely.

@@ -10,6 +10,7 @@ namespace {
 // A brief label that names no node, which no sealed frame has.
 constexpr unsigned label_bits = 24;
 constexpr std::uint64_t label = wire_format_version;
+constexpr unsigned went_on_bits = 32;
 
 }  // namespace
 
@@ -25,12 +26,14 @@ OfferedWrap tagged_wrap(const MeshKey& key, const KeyAnswer& answer, NodeId node
 
 void write_offered_wrap(BitWriter& out, const OfferedWrap& offered) {
     out.bits(static_cast<std::uint64_t>(offered.sitting), sitting_name_bits);
+    out.bits(offered.went_on_at, went_on_bits);
     out.raw(offered.wrap);
     out.raw(offered.tag);
 }
 
 OfferedWrap read_offered_wrap(BitReader& in) {
     OfferedWrap offered{.sitting = static_cast<SittingName>(in.bits(sitting_name_bits))};
+    offered.went_on_at = static_cast<std::uint32_t>(in.bits(went_on_bits));
     std::ranges::copy(in.raw(offered.wrap.size()), offered.wrap.begin());
     std::ranges::copy(in.raw(offered.tag.size()), offered.tag.begin());
     return offered;

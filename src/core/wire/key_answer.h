@@ -16,6 +16,8 @@ inline constexpr std::size_t key_answer_wraps_max = 4;
 struct OfferedWrap {
     KeyWrap wrap{};
     SittingName sitting{};  // of the sender's history, in the view of the node that it is for
+    std::uint32_t went_on_at =
+        0;  // the low bits of the log's hash at the first order to go on since that view
     std::array<std::uint8_t, tag_bytes> tag{};
     bool operator==(const OfferedWrap&) const = default;
 };

@@ -45,6 +45,8 @@ public:
     [[nodiscard]] virtual std::uint64_t backlog() const = 0;
     // An order to go on has split the mesh: the history that it gave up is seen to go on too.
     [[nodiscard]] virtual bool is_split() const { return false; }
+    // The low bits of the log's hash where the first order to go on since that view took effect, or 0.
+    [[nodiscard]] virtual std::uint32_t went_on_at(ViewNumber /*since*/) const { return 0; }
     // A watermark or tally counts a message that has not come. The backlog may not show that, since one that
     // nothing counts yet makes up the number.
     [[nodiscard]] virtual bool lacks_a_message() const = 0;

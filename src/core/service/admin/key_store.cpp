@@ -158,10 +158,11 @@ void KeyStore::hear_answer(Instant now, const KeyAnswer& answer) {
 }
 
 // The sender's history does not lead through this node's view. As with logs, the mesh is the side whose order
-// works without the other. An order to go on may have been a drill's, so it moves only a node with no
-// history.
+// works without the other. An order to go on may be a drill's, so it moves the key only with the log.
 bool KeyStore::gives_way_to(Instant now, const KeyAnswer& answer) {
-    if (is_provisional_ && is_left_behind(view_, answer.view)) {
+    const bool log_follows =
+        answer.order_works && answer.wraps.at(config_.id).went_on_at == static_cast<std::uint32_t>(tip_);
+    if ((is_provisional_ || log_follows) && is_left_behind(view_, answer.view)) {
         return true;
     }
     if (order_works_ || !answer.order_works) {
@@ -213,7 +214,8 @@ void KeyStore::follow_view(ViewNumber view, bool is_provisional) {
     is_provisional_ = is_provisional;
 }
 
-void KeyStore::follow_order(SittingName sitting, bool order_works) {
+void KeyStore::follow_order(SittingName sitting, bool order_works, LogHash tip) {
+    tip_ = tip;
     sitting_ = sitting;
     order_works_ = order_works;
     if (order_works) {

@@ -16,7 +16,7 @@ public:
     void add_page(const KeyPage& page, ByteView signed_page);
     void hear(const Notice& notice);
     void follow_view(ViewNumber view, bool is_provisional);
-    void follow_order(SittingName sitting, bool order_works);
+    void follow_order(SittingName sitting, bool order_works, LogHash tip);
     // Under the key that this node has.
     void ask_whether_mesh_is_near(std::function<bool(Instant)> may_be) {
         may_have_mesh_near_ = std::move(may_be);
@@ -83,6 +83,7 @@ private:
     std::optional<KeyNumber> next_;
     ViewNumber view_ = 0;
     SittingName sitting_{};
+    LogHash tip_ = 0;
     bool order_works_ = false;
     std::function<bool(Instant)> may_have_mesh_near_ = [](Instant) { return false; };
     bool is_provisional_ = false;

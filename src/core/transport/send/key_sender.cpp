@@ -49,8 +49,7 @@ std::optional<Bid> KeySender::offer(const Turn& turn) {
     // Another's slot does only for a node that has waited a whole cycle for one of its own.
     const Instant due_by = turn.is_own() ? now : now - cycle_slots * stamp_tick;
     if (now >= answerer_.quiet_until() && is_due(due_by, answerer_.answer_due(now))) {
-        return bid(turn, !turn.is_own(),
-                   [this, now, view] { return answerer_.answer(now, view, order_.membership().sittings); });
+        return bid(turn, !turn.is_own(), [this, now, view] { return answerer_.answer(now, view, order_); });
     }
     if (is_due(due_by, caller_.call_due(now))) {
         return bid(turn, !turn.is_own(), [this, now] { return caller_.call(now); });
