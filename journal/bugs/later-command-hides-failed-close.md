@@ -9,4 +9,5 @@
 **Test.** `test_no_later_command_but_a_position_hides_a_gates_failed_close`.
 
 **What the tester of the fix found.** "boom close" passed for another topic's, and "siren sound" for the gate's own. The unit's state now tells the first.
-A single word of another topic, such as "on", hid a failure too, and anything hid a failed "sound". A word is now a gate's own only if its state gives that position, and a siren's failure stays until its next "sound" or "stop": `test_nor_does_a_single_word…`.
+A single word of another topic, such as "on", hid a failure too, and anything hid a failed "sound". A word is now a gate's own only if its state gives that position, and no other topic's command hides a siren's failure: `test_nor_does_a_single_word…`.
+That first kept failures which "half" or "wail" had cured. Where the state cannot tell, only "on" and "off" now count as another topic's: `test_but_an_action_of_the_units_own…`.

@@ -117,41 +117,59 @@ void require_none_lost_elsewhere(const InstallOptions& options, const std::files
     }
 }
 
-// The events that still wait in `former`, a folder of the mesh before, go on waiting in the successor's.
-void pass_events_on(const InstallOptions& options, const std::filesystem::path& former,
-                    const std::optional<std::filesystem::path>& data, Output& output) {
-    const Bundle next = read_bundle(options.source);
-    const std::optional<Seal> seal = read_seal_copy(former);
-    if (!seal || seal->mesh != next.predecessor) {
-        return;
-    }
-    Store store{former, seal->mesh, seal->node};
-    const Records records = store.recover().records;
-    WriteQueue never_saved;
-    const SavedEvents waiting{own_events_prefix, records, never_saved, {}};
-    if (waiting.items().empty()) {
-        return;
-    }
-    WriteBatch carried;
-    WriteBatch erased;
+struct WaitingEvents {
+    WriteBatch records;
     std::vector<std::string> texts;
-    for (const auto& [number, item] : waiting.items()) {
-        const std::string key = own_events_prefix + std::to_string(number);
-        carried.records[key] = records.at(key);
-        erased.records[key] = std::nullopt;
-        texts.push_back(in_quotes(item.event.text));
+    bool keeps_id = true;
+};
+
+// Those in folders of the mesh before. They stay there too, since the successor may be made again.
+WaitingEvents events_waiting_in(const std::vector<std::filesystem::path>& folders, const Bundle& next) {
+    WaitingEvents events;
+    for (const std::filesystem::path& former : folders) {
+        const std::optional<Seal> seal = next.predecessor ? read_seal_copy(former) : std::nullopt;
+        if (!seal || seal->mesh != next.predecessor) {
+            continue;
+        }
+        const Records records = Store{former, seal->mesh, seal->node}.recover().records;
+        WriteQueue never_saved;
+        const SavedEvents waiting{own_events_prefix, records, never_saved, {}};
+        for (const auto& [number, item] : waiting.items()) {
+            const std::string key = own_events_prefix + std::to_string(number);
+            events.records.records[key] = records.at(key);
+            events.texts.push_back(in_quotes(item.event.text));
+            events.keeps_id = events.keeps_id && seal->node == next.config.id;
+        }
     }
-    const bool is_carried = data && seal->node == next.config.id;
+    return events;
+}
+
+void pass_on(const WaitingEvents& events, const InstallOptions& options,
+             const std::optional<std::filesystem::path>& data, Output& output) {
+    if (events.texts.empty()) {
+        return;
+    }
+    const bool is_carried = data && events.keeps_id;
     if (is_carried) {
         StoppedNode folder{options.folder, *data};
         folder.install();
-        folder.store.write(carried);
-        store.write(erased);
+        folder.store.write(events.records);
     }
     output.note(fmt::format("No console is known to have these events of this unit: {}. {}",
-                            fmt::join(texts, ", "),
+                            fmt::join(events.texts, ", "),
                             is_carried ? "It will send them in the successor."
                                        : "IT CANNOT SEND THEM from another folder or id: post them again."));
+}
+
+// An earlier successor's folder, which would take them along when it is moved aside.
+std::optional<std::filesystem::path> make_way_for_events(const std::filesystem::path& data,
+                                                         const Bundle& next) {
+    const std::optional<Seal> seal = next.predecessor ? read_seal_copy(data) : std::nullopt;
+    if (!seal || seal->mesh == next.config.mesh ||
+        events_waiting_in(kept_data_folders(data), next).texts.empty()) {
+        return std::nullopt;
+    }
+    return keep_other_data(data, {.id = seal->node, .mesh = seal->mesh});
 }
 
 ExitCode run_install(const InstallOptions& options, Output& output) {
@@ -166,7 +184,8 @@ ExitCode run_install(const InstallOptions& options, Output& output) {
         }
     }
     const std::filesystem::path last_data = last_data_folder(options.folder).value_or(data);
-    const auto kept_data = predecessor ? keep_other_data(data, *predecessor) : std::nullopt;
+    const auto kept_data = predecessor ? keep_other_data(data, *predecessor)
+                                       : make_way_for_events(data, read_bundle(options.source));
     const std::optional<std::filesystem::path> kept = keep_other_bundle(options.source, options.folder);
     if (kept) {
         const NodeConfig before = read_bundle_config(*kept).config;
@@ -177,17 +196,16 @@ ExitCode run_install(const InstallOptions& options, Output& output) {
             printable(kept->string())));
     }
     if (kept_data) {
-        output.note(fmt::format("The successor has all of this unit's entries. Its old data folder is now {}",
+        output.note(fmt::format("{}Its old data folder is now {}",
+                                predecessor ? "The successor has all of this unit's entries. " : "",
                                 printable(kept_data->string())));
     }
     const Bundle bundle = install_bundle(options.source, options.folder);
     if (bundle.predecessor && !read_seal_copy(data)) {
-        for (const std::filesystem::path& former : kept_data_folders(data)) {
-            pass_events_on(options, former, data, output);
-        }
+        pass_on(events_waiting_in(kept_data_folders(data), bundle), options, data, output);
     }
-    if (bundle.predecessor && kept) {
-        pass_events_on(options, last_data, std::nullopt, output);
+    if (kept) {
+        pass_on(events_waiting_in({last_data}, bundle), options, std::nullopt, output);
     }
     if (const Bundle offered = read_bundle(options.source);
         offered.api_token != bundle.api_token || offered.read_token != bundle.read_token) {

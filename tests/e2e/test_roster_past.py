@@ -8,7 +8,9 @@ from pathlib import Path
 
 import pytest
 from live_mesh import SPEED, LiveMesh, LiveNode, eventually, private_address
+from open_bug import open_bug, promise
 from small_cluster import rows_of
+from test_console_page_faults import boot
 from test_roster_changes import MACED, PENDING, Cli, Field, reached
 
 KEY = "9f1c2d3e-aaaa-4bbb-8ccc-000000000001"
@@ -98,6 +100,18 @@ def test_a_console_that_has_missed_an_exchange_of_names_lends_its_event_no_old_o
     assert names_at(field.truck) == ["base"]
     field.cli("timeline", field.truck.data, field.base.data, "--out", "all.csv")
     assert [row["targets"] for row in rows_of(field.mesh.folder / "all.csv") if row["kind"] == "event"] == ["base"]
+
+
+@open_bug
+def test_nor_a_new_one_if_the_event_came_first(field: Field) -> None:
+    boot(field.truck, in_reach=False)
+    assert field.truck.call("POST", "/v1/events", "fire").status == 200
+    field.truck.stop()
+    field.rows |= {1: "console,truck,", 2: "console,base,"}
+    field.change("--rename")
+    field.truck.start()
+    [event] = eventually(lambda: field.base.call("GET", "/v1/events").lines)
+    promise(event["name"] == "truck")
 
 
 def test_a_restored_register_puts_a_unit_in_its_zone_that_only_a_bundle_has_listed(field: Field) -> None:

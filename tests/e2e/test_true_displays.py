@@ -92,6 +92,13 @@ def test_nor_does_a_single_word_and_a_failed_sound_stays_too(site, unit, failing
     assert wanted_after(site[1], site[unit], cure, "done", f"gate {cure}, light on") == cure
 
 
+def test_but_an_action_of_the_units_own_cures_a_failure(site):  # noqa: F811
+    for unit, failing, cure, state in [(2, "open", "gate half", "gate half, light unknown"),
+                                       (2, "close", "half", "boom half, light unknown"), (4, "sound", "wail", "wail")]:
+        assert wanted_after(site[1], site[unit], failing, "failed", "unknown") == failing
+        assert wanted_after(site[1], site[unit], cure, "done", state) == cure
+
+
 def test_nor_does_a_command_that_names_another_topic(site):  # noqa: F811
     for unit, topic, failing, other in [(7, "gate", "gate close", "siren sound"), (2, "boom", "boom close", "light on"),
                                         (2, "gate", "gate close", "door close"), (2, "gate", "close", "door close")]:

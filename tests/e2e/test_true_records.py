@@ -271,6 +271,10 @@ def test_an_event_that_waits_at_a_unit_reaches_the_successors_console(make_mesh,
     assert "fire" in told
     promise("will send them" in told)
     assert "fire" not in cli("install", "heirs/2", "--to", sensor.bundle).stderr
+    shutil.rmtree(mesh.folder / "heirs")
+    cli("successor", "nodes.csv", "--out", "heirs", "--bundle", console.bundle, "--data", console.data,
+        "--abandon-mesh", old_mesh)
+    assert "will send them" in cli("install", "heirs/2", "--to", sensor.bundle).stderr
     console.bundle, console.data = mesh.folder / "heirs/1", mesh.folder / "data/heir"
     for node in mesh.nodes:
         cli("log", "import", "heirs/inherited-log.jsonl", "--bundle", node.bundle, "--data", node.data)

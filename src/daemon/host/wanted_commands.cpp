@@ -29,12 +29,19 @@ bool names_position(const LastCommand& command) {
     return action == "open" || action == "close";
 }
 
-// As in "half", or "gate half, light on".
+bool is_switching(const std::string& word) {
+    return word == "on" || word == "off";
+}
+
+// As in "half", "gate half, light on" or "boom half, light on".
 bool is_position_in(const std::vector<std::string>& state, const std::string& word) {
     const auto gives_it = [&](const std::string& topic, const std::string& position) {
         return family_of_kind(topic) == Family::barrier && position == word;
     };
-    return state == std::vector{word} || std::ranges::adjacent_find(state, gives_it) != state.end();
+    const bool has_no_other = std::ranges::count(state, Family::barrier, family_of_kind) == 0 &&
+                              std::ranges::count(state, Family::barrier, family_of_action) == 0;
+    return (has_no_other && !is_switching(word) && std::ranges::count(state, word) > 0) ||
+           std::ranges::adjacent_find(state, gives_it) != state.end();
 }
 
 // A gate's own topic may have any name, as in "boom close", and any actions. Then only its state tells.
@@ -44,7 +51,7 @@ bool is_for_other_topic(const Bytes& payload, Family family, const std::string& 
     if (!names_other_topic(payload)) {
         const std::string action = action_in(payload);
         if (family != Family::barrier) {
-            return family == Family::alarm && family_of_action(action) != Family::alarm;
+            return family == Family::alarm && words.size() == 1 && is_switching(action);
         }
         if (action == "stop") {
             return std::ranges::count(words, Family::alarm, family_of_kind) > 0;
@@ -59,18 +66,15 @@ bool is_for_other_topic(const Bytes& payload, Family family, const std::string& 
            });
 }
 
-// `told` has the words of a state such as "door close, gate unknown". A unit's only position has no topic.
-bool is_for_topic(const Bytes& payload, const std::string& topic, const std::vector<std::string>& told) {
+// A unit's only position has no topic.
+bool is_for_topic(const Bytes& payload, const std::string& topic) {
     if (topic.empty()) {
         std::vector<std::string> words = words_in(payload, separators);
         words.resize(!payload.empty() && payload.front() == '{' ? words.size() : 2);
         return std::ranges::count(words, Family::barrier, family_of_action) > 0;
     }
     const std::string first = topic_or_action_in(payload);
-    const bool tells_position = std::ranges::count(told, Family::barrier, family_of_action) > 0;
-    const Family kind = family_of_kind(topic);
-    return first == topic ||
-           family_of_action(first) == (kind == Family::other && !tells_position ? Family::barrier : kind);
+    return first == topic || family_of_action(first) == family_of_kind(topic);
 }
 
 }  // namespace
@@ -206,8 +210,8 @@ void WantedCommands::find_suspects(Node& node, Instant now, NodeId unit, const E
             continue;
         }
         const Bytes& payload = command->entry.payload;
-        if (std::erase_if(topics,
-                          [&](const std::string& topic) { return is_for_topic(payload, topic, told); }) > 0) {
+        if (std::erase_if(topics, [&](const std::string& topic) { return is_for_topic(payload, topic); }) >
+            0) {
             memory.suspects.push_back(*index);
         }
     }
