@@ -6,4 +6,6 @@
 
 **Fix.** A node that is cut off, or has been paused for 15 s, may lack the log's end too. Both then end with 4.
 
+**Left.** It is complete until the node notices its cut, which takes a signed-off console a minute. No test shows that.
+
 **Test.** `test_nor_is_an_export_at_one_that_is_cut_off`.

@@ -220,9 +220,7 @@ void CommandRoutes::note_stall(WallTime now) {
 WallDuration CommandRoutes::dating_doubt(const HttpRequest& request) {
     note_stall(WallClock::now());
     const bool is_in_stall = request.came_by > stall_began_ && request.came_by < stall_ended_ + stall_min;
-    return std::max(
-        request.transit_doubt,
-        is_in_stall ? std::min(request.dating_doubt, request.came_by - stall_began_) : WallDuration{});
+    return is_in_stall ? std::min(request.dating_doubt, request.came_by - stall_began_) : WallDuration{};
 }
 
 const CommandTotals& CommandRoutes::totals() {

@@ -159,7 +159,6 @@ private:
         request_.target(std::string{request_.target()} + dated_query_());
         if (const std::optional<BootReading> sent = clock_ ? clock_->at(dated_) : std::nullopt) {
             request_.set(clock_header, clock_reading(*sent));
-            request_.set(least_clock_header, clock_reading(clock_->least_at(dated_)));
         }
         http::async_write_header(connection_, serializer_.emplace(request_), then(&Call::write_body));
     }
@@ -186,7 +185,7 @@ private:
                 return disown();
             }
             if (const auto reading = clock_ ? parse_reading(parser_.get()[clock_header]) : std::nullopt) {
-                clock_->hear(*reading, began_, WallClock::now());
+                clock_->hear(*reading, began_);
             }
         }
         reply_.body.append(piece_.data(), piece_.size() - parser_.get().body().size);

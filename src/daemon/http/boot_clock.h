@@ -13,7 +13,6 @@ namespace emberline {
 
 // In an answer, the node's reading. In a request, the most that it read as the request was sent.
 inline constexpr const char* clock_header = "Emberline-Clock";
-inline constexpr const char* least_clock_header = "Emberline-Clock-Least";  // and the least
 
 // Since the machine's boot, so a reading outlasts a restart of the bridge, and no time of day is trusted.
 [[nodiscard]] std::int64_t boot_time_ms();
