@@ -199,7 +199,8 @@ Older topics say *parcel* for message, *piece* for fragment, *mark* for watermar
 | [What the speed work gained](what-the-speed-work-gained.md) | Incidents deliver 14% sooner and confirm 28% sooner, at the same cost. The slowest did not move. |
 | [What plans and quick views gained](what-plans-and-quick-views-gained.md) | A dead console stalls about half as long, and scattered `sinr` fields are quicker. The median incident hardly moved, and some got much worse. |
 | [Against the last release, the first version and MPL](against-the-last-release.md) | The median of 81 incidents delivers in 5.3 s for 6.8, and confirms in 6.7 s for 11.7. Most targets are missed, and overload on hard ground carries less. |
-| [What the cures after 3.0.0 cost](cost-after-3-0-0.md) | Nine of ten incidents did not change. |
+| [What the cures after 3.0.0 cost](cost-after-3-0-0.md) | The median incident did not change. |
+| [The bounds after 3.0.0](bounds-after-3-0-0.md) | A quiet region mostly catches up in time. The cost was not cured, with or without the exact account. |
 
 ## The code
 

@@ -272,3 +272,7 @@ Each was read by someone who had not written it.
 | the search's check of a stray that rejoins | it was weaker, and now checks the stray's past |
 | `ActModel` lets a swapped siren skip an earlier "stop" | restored. `Event.ThatIsSafeHappensOnceThoughItsUnitIsSwapped` had asserted that bug, and now has a safe "sound" |
 | `install` after a moved folder; a mended folder's export; `FormerHolderStory.NorDoTheTwo…`; four `SeatStory` tests; `Retry.AFalseFirstTry…` | they had asserted the bugs |
+| the audit's loss of an urgent command's target needs a retry and a restart since; the soak's three excuses | stricter |
+| the audit lets an urgent command with a condition be cancelled whole (seed 4110) | changed after a failing run. The manual allowed it only by inference, which **does not cover a condition on a subject** |
+| the export after a `go-on` waits for its entry; four tests of urgent commands; `SeatDuringRefill…` | as strict, or stricter |
+| the search's operator looks 30 s later at a unit that shuns its neighbours (seed 971000246) | **no second reader** |
