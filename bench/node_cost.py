@@ -8,6 +8,7 @@ command, so a host that slows the mesh's time does not flatter them.
 """
 
 import argparse
+import csv
 import json
 import signal
 import statistics
@@ -19,8 +20,7 @@ from pathlib import Path
 
 from harness.processes import arguments_of, cpu_seconds_by_thread, numbers_in
 
-COMMANDS_PER_SECOND = 10
-FIRST_INDEX = 50  # past the start of the load
+START_S = 5  # of the load, which is left out
 DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
@@ -56,14 +56,22 @@ def counters_at(cluster: subprocess.Popen[bytes], index: int) -> dict[Path, dict
     raise SystemExit(f"the run ended before index {index}")
 
 
-def costs(before: dict[str, float], after: dict[str, float]) -> dict[str, float]:
+def rate_of(scenario: Path) -> float:
+    with (scenario / "commands.csv").open(newline="") as file:
+        times = [float(row["t_s"]) for row in csv.DictReader(file)]
+    return (len(times) - 1) / (max(times) - min(times))
+
+
+def costs(before: dict[str, float], after: dict[str, float], rate: float) -> dict[str, float]:
     def per_command(name: str) -> float:
         commands = after["emberline_delivered_index"] - before["emberline_delivered_index"]
         return (after[name] - before[name]) / max(commands, 1)
 
-    loop, disk = (100 * per_command(name) * COMMANDS_PER_SECOND for name in ("loop_s", "disk_s"))
-    return {f"% of a core at {COMMANDS_PER_SECOND} commands a second": loop + disk,
-            "  of which the threads for the disk and for proofs": disk,
+    loop, disk, writing = (100 * per_command(name) * rate
+                           for name in ("loop_s", "disk_s", "emberline_disk_write_seconds_total"))
+    return {"% of a core": loop + disk,
+            "  of which for the disk and for proofs": disk,
+            "% of the time with a write under way": writing,
             "own memory, MB": (after["Private_Clean"] + after["Private_Dirty"]) / 1000,
             "synced writes a command": per_command("emberline_disk_writes_total"),
             "kB written a command": per_command("write_bytes") / 1000}
@@ -71,19 +79,21 @@ def costs(before: dict[str, float], after: dict[str, float]) -> dict[str, float]
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("scenario", help=f"one with a steady {COMMANDS_PER_SECOND} commands a second")
+    parser.add_argument("scenario", type=Path, help="the folder of one with a steady load")
     parser.add_argument("--program", default="build/release/emberline")
     parser.add_argument("--commands", type=int, default=300, help="how many to measure over")
     options = parser.parse_args()
+    rate = rate_of(options.scenario)
+    first_index = round(START_S * rate)
     with tempfile.TemporaryDirectory() as out:
         with subprocess.Popen([options.program, "cluster", "run", options.scenario, "--out", out]) as cluster:
             try:
-                before = counters_at(cluster, FIRST_INDEX)
-                after = counters_at(cluster, FIRST_INDEX + options.commands)
+                before = counters_at(cluster, first_index)
+                after = counters_at(cluster, first_index + options.commands)
             finally:
                 cluster.send_signal(signal.SIGINT)
-    by_node = [costs(before[node], after[node]) for node in before]
-    print(f"{f'{len(by_node)} nodes':40}{'mean':>8}{'most':>8}")
+    by_node = [costs(before[node], after[node], rate) for node in before]
+    print(f"{f'{len(by_node)} nodes, {rate:.1f} commands a second':40}{'mean':>8}{'most':>8}")
     for name in by_node[0]:
         values = [node[name] for node in by_node]
         print(f"{name:40}{statistics.mean(values):8.2f}{max(values):8.2f}")

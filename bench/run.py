@@ -37,7 +37,7 @@ def make_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description=__doc__, epilog=f"suites and their rows:\n{listing}",
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
     add = parser.add_argument
-    add("names", nargs="*", default=["air"], help="suites or rows (default: air)")
+    add("names", nargs="*", default=["air"], help="suites, rows or folders of scenarios (default: air)")
     add("--seeds", type=seed_list, default=[101, 102, 103], metavar="A,B", help="default: 101,102,103")
     add("-j", "--jobs", type=int, default=len(os.sched_getaffinity(0)), help="runs at once (default: one a core)")
     add("--program", action="append", metavar="[NAME=]PATH",
@@ -88,7 +88,7 @@ def main() -> int:
     try:
         rows = choose(args.names)
     except KeyError as unknown:
-        parser.error(f"no suite or row is called {unknown}; --help lists them")
+        parser.error(f"no suite, row or folder of scenarios is called {unknown}; --help lists them")
     contenders = contenders_of(args)
     if len({contender.name for contender in contenders}) < len(contenders):
         parser.error("give each --program a name of its own, as in --program old=PATH")

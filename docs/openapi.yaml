@@ -17,18 +17,19 @@ paths:
       summary: Submit the body as a command, and wait
       parameters:
         - {name: retry_key, in: query, schema: {type: string, minLength: 1, maxLength: 128}, description: "The same command under this key counts once. A UUID holds at every console, and any other key at its own."}
-        - {name: first_try, in: query, schema: {type: boolean}, description: "This key has never been submitted before. The console then says expired or cancelled at once, without reading the log. Never set it on a retry."}
+        - {name: first_try, in: query, schema: {type: boolean}, description: "This key has never been submitted before. The console then says expired at once, without reading the log. Never set it on a retry."}
         - {name: expiry_s, in: query, schema: {type: string}, description: "Seconds, or `never`. The default is 30 times the radio's slow-down, which readers are not told."}
-        - {name: waited_s, in: query, schema: {type: string}, description: "The seconds that the command has waited already, at most. Its expiry and its age count that too. With `unknown`, no node bounds its age."}
-        - {name: given_within_s, in: query, schema: {type: number}, description: "For a forwarder that cannot date the command: the seconds since it reached the forwarder's queue, at most. In place of `waited_s`, this decides whether it is older than an urgent command."}
-        - {name: urgent, in: query, schema: {type: boolean}, description: "Go ahead of this console's queue, and take its targets away from older queued commands."}
+        - {name: waited_s, in: query, schema: {type: string}, description: "The seconds that the command has waited already, at most. That moves the start of its span back. With `unknown`, no node bounds its age, and only `given` gives it a start."}
+        - {name: urgent, in: query, schema: {type: boolean}, description: "Go ahead of this console's queue, and win a doubt against a routine command."}
         - {name: targets, in: query, schema: {type: string}, description: "Ids, names and `zone:NAME`, separated by commas: up to 256 units, or one zone of any size."}
+        - {name: topic, in: query, schema: {type: string}, description: "What the command sets at its targets, such as `gate`, or `none` for plain text. By default its first word tells. With `message` and no targets, it goes to every other console."}
+        - {name: expect_targets, in: query, schema: {type: string}, description: "The ids of the units that its sender was shown, separated by commas. Or `crc32:` and the CRC-32 of that list, rising, in eight lower-case hexadecimal digits. It is refused unless exactly these would owe a report."}
+        - $ref: "#/components/parameters/given"
+        - $ref: "#/components/parameters/giver"
         - {name: passed, in: query, schema: {type: string}, description: "From `/v1/held/commands`: what the first console knew of the command."}
-        - {name: claimed_wait_s, in: query, schema: {type: number}, description: "From `/v1/held/commands`: the part of `waited_s` that no console has measured."}
         - {name: subject, in: query, schema: {type: string}, description: What the command is about. A condition is then on this alone.}
         - {name: if_quiet_since, in: query, schema: {type: string}, description: "An entry's cursor or index. The command applies only if no later entry named its subject, or without one its targets."}
         - {name: if_quiet_hash, in: query, schema: {type: string}, description: "With an index, the `hash` of that entry. Refuse the command unless this console has that very entry."}
-        - {name: handoff, in: query, schema: {type: boolean, default: true}, description: "Refuse a `take` or `release` about a subject, if another console holds that, or it has no condition."}
         - {name: require_proof, in: query, schema: {type: boolean}, description: "Sign it even if that takes a second frame."}
         - $ref: "#/components/parameters/wait"
         - $ref: "#/components/parameters/timeout_s"
@@ -98,6 +99,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/after"
         - {name: follow, in: query, schema: {type: boolean}, description: "Wait for further entries."}
+        - {name: serves, in: query, schema: {type: string}, description: "The one topic that this reader carries out, which is then ready for 15 s. Without it, all are, and for as long as it follows. It filters nothing."}
         - $ref: "#/components/parameters/stale"
       responses:
         "200":
@@ -177,7 +179,8 @@ paths:
         "200":
           description: >-
             A feature for each unit, with a null geometry if it has no place. Its properties are a Unit's, made flat:
-            `zones` are joined by `;`, and its commands' begin with `last_command_` and `wanted_`.
+            `zones` and `topics` are joined by `;`, and its commands' begin with `last_command_` and `wanted_`.
+            It has no `by_topic`.
           content:
             application/geo+json: {schema: {type: string}}
         default: {$ref: "#/components/responses/Error"}
@@ -191,9 +194,23 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: checkLinks
-      summary: Call a census of links, in a mesh of up to 800 units
+      summary: Call a census of links
       responses:
         "200": {$ref: "#/components/responses/Links"}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/roll-call:
+    get:
+      operationId: getRollCall
+      summary: Which units have answered since the last call
+      responses:
+        "200": {$ref: "#/components/responses/RollCall"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: callRoll
+      summary: Call a new census, at a console or a relay
+      responses:
+        "200": {$ref: "#/components/responses/RollCall"}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/state:
@@ -202,13 +219,16 @@ paths:
       summary: Report this unit's battery and state
       parameters:
         - {name: battery, in: query, allowEmptyValue: true, schema: {type: integer, minimum: 0, maximum: 100}}
-        - {name: state, in: query, schema: {type: string}, description: "Up to 32 bytes. Either value stands until it is replaced, given as empty, or the node restarts."}
+        - {name: state, in: query, schema: {type: string}, description: "Up to 32 bytes. Either value stands until it is replaced, given as empty, or the node restarts. But a state that follows a named `move` is saved before the answer, and outlives a restart."}
+        - {name: topic, in: query, schema: {type: string}, description: "Whose position that is, at a unit with several. The default is the only one, or the gate."}
+        - {name: guess, in: query, schema: {type: string}, description: "In place of `state`: where that topic's last move should have led. A posted state takes precedence."}
+        - {name: move, in: query, schema: {type: string}, description: "With `topic`: names its last move, in up to 32 bytes. A new one drops the posted state. A program with a sensor gives it empty."}
       responses:
         "200":
           description: It is taken
           content:
             application/json:
-              schema: {type: object, required: [reported], properties: {reported: {type: boolean}}}
+              schema: {type: object, required: [reported], properties: {reported: {type: boolean}, state: {type: string, nullable: true, description: "With `topic`: its position now."}}}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/events:
@@ -246,10 +266,127 @@ paths:
                   id: {type: string, description: The same at every console.}
                   cursor: {type: string}
                   node: {type: integer}
-                  name: {type: string, nullable: true}
+                  name: {type: string, nullable: true, description: That unit's present name.}
+                  former_name: {type: string, nullable: true, description: "The name that the unit knew when it raised the event, if that differs."}
+                  before_incident: {type: boolean, description: This console had listed it before the present incident began.}
                   text: {type: string}
                   saved: {type: boolean, description: "If false, this console may lack it after a restart."}
                   age_min_s: {type: integer, description: "It is at least this old. Time on the air, and before a restart, is not counted."}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/plans:
+    get:
+      operationId: listPlans
+      summary: The plans of this console's file, checked against the present roster
+      responses:
+        "200":
+          description: A plan on each line
+          content:
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/Plan"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/runs:
+    post:
+      operationId: startRun
+      summary: Send all the steps of a plan or a silent test, and wait until the mesh has accepted them
+      parameters:
+        - {name: plan, in: query, schema: {type: string}}
+        - {name: test, in: query, schema: {type: string}, description: "In place of `plan`: the units and zones to test, as in `targets`."}
+        - {name: topic, in: query, schema: {type: string}, description: "With `test`: what to test, in place of `gate` and `siren`."}
+        - {name: expect, in: query, schema: {type: string}, description: "The `checksum` of the plan that was shown. It is refused if that has changed."}
+        - {name: id, in: query, schema: {type: integer, format: int64}, description: "A random number below 2^32 that names the run. A repeat with it sends no step twice, at any console."}
+        - {name: first_try, in: query, schema: {type: boolean}, description: "This id has never been used, so the steps may all go at once. Never set it on a retry."}
+        - $ref: "#/components/parameters/given"
+        - $ref: "#/components/parameters/giver"
+        - $ref: "#/components/parameters/timeout_s"
+      responses:
+        "200": {$ref: "#/components/responses/Run"}
+        default: {$ref: "#/components/responses/CommandError"}
+    get:
+      operationId: listRuns
+      summary: The present incident's runs, from any console and newest first. Unless you name it, a test is listed only while it is the newest. It may start a census
+      parameters:
+        - {name: id, in: query, schema: {type: integer, format: int64}}
+        - {name: plan, in: query, schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 16, default: 5}}
+        - $ref: "#/components/parameters/stale"
+      responses:
+        "200":
+          description: A run on each line
+          content:
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/Run"}}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/runs/finish:
+    post:
+      operationId: finishRun
+      summary: Send the steps that the log lacks, one after another, unless the run is called off
+      parameters:
+        - $ref: "#/components/parameters/run"
+        - $ref: "#/components/parameters/given"
+        - $ref: "#/components/parameters/giver"
+        - $ref: "#/components/parameters/timeout_s"
+      responses:
+        "200": {$ref: "#/components/responses/Run"}
+        default: {$ref: "#/components/responses/CommandError"}
+
+  /v1/runs/call-off:
+    post:
+      operationId: callRunOff
+      summary: Stop its sirens, and drop its steps that have not been carried out
+      parameters:
+        - $ref: "#/components/parameters/run"
+        - $ref: "#/components/parameters/given"
+        - $ref: "#/components/parameters/giver"
+        - $ref: "#/components/parameters/timeout_s"
+      responses:
+        "200": {$ref: "#/components/responses/Run"}
+        default: {$ref: "#/components/responses/CommandError"}
+
+  /v1/sectors:
+    get:
+      operationId: listSectors
+      summary: Each sector of the present incident, as far as this console's log goes
+      parameters:
+        - $ref: "#/components/parameters/stale"
+      responses:
+        "200":
+          description: A sector on each line
+          content:
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/Sector"}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: changeSector
+      summary: Take a step with a sector, and wait until the log shows its effect. It is safe to repeat
+      parameters:
+        - {name: step, in: query, required: true, schema: {type: string, enum: [take, offer, accept, release, seize]}}
+        - {name: sector, in: query, required: true, schema: {type: string, maxLength: 32}}
+        - {name: to, in: query, schema: {type: string}, description: "With `offer`: a console's id or name."}
+        - {name: reason, in: query, schema: {type: string, maxLength: 200}, description: "With `seize`."}
+        - {name: after, in: query, schema: {type: integer, format: int64}, description: "The sector's `index` as it was shown. It is refused if the sector has changed since."}
+        - $ref: "#/components/parameters/given"
+        - $ref: "#/components/parameters/giver"
+        - $ref: "#/components/parameters/timeout_s"
+      responses:
+        "200":
+          description: The sector is as asked. Otherwise the error is `held`, or that of the step's command
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Sector"}}
+        default: {$ref: "#/components/responses/CommandError"}
+
+  /v1/warnings:
+    get:
+      operationId: listWarnings
+      summary: The messages to this console in the present incident that nobody has seen. Report one as done to say that you have
+      responses:
+        "200":
+          description: One on each line, newest first
+          content:
+            application/x-ndjson:
+              schema:
+                type: object
+                required: [cursor, console, from, text, age_min_s]
+                properties: {cursor: {type: string}, console: {type: integer}, from: {type: string}, text: {type: string}, age_min_s: {type: number}}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/status:
@@ -323,8 +460,6 @@ paths:
     post:
       operationId: offerHeldCommands
       summary: Offer this console's open commands to another, as `emberline sign-off` does. It then calls none of them expired
-      parameters:
-        - {name: dropped, in: query, schema: {type: boolean}, description: "The mesh's present view does not have this console among its `sources`."}
       responses:
         "200":
           description: A command on each line. Submit them in this order, and stop at a refusal
@@ -338,19 +473,8 @@ paths:
                   payload_base64: {type: string}
                   stays_because: {type: string, nullable: true, description: Why it must not be passed on.}
                   query: {type: string, description: "Otherwise, the options of its retry."}
-                  waited_s: {type: number, description: "Give this too, with the time since you asked added."}
-        default: {$ref: "#/components/responses/Error"}
-
-  /v1/held/subjects:
-    get:
-      operationId: listHeldSubjects
-      summary: The subjects that this console may hold. The first call of a boot reads the whole log
-      responses:
-        "200":
-          description: A subject on each line, with the cursor for the condition of its release
-          content:
-            application/x-ndjson:
-              schema: {type: object, required: [subject, cursor], properties: {subject: {type: string}, cursor: {type: string}}}
+                  waited_max_s: {type: number, description: "It was given between so many seconds ago and `waited_min_s`. Make `given` from the two."}
+                  waited_min_s: {type: number}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/dictionary:
@@ -367,6 +491,18 @@ paths:
                 required: [hex]
                 properties:
                   hex: {type: string, description: Empty if the mesh has none.}
+        default: {$ref: "#/components/responses/Error"}
+
+  /v1/next-history:
+    get:
+      operationId: getNextHistory
+      summary: For `emberline go-on`, the history that this node would begin now
+      responses:
+        "200":
+          description: The fields that the register completes and signs
+          content:
+            application/json:
+              schema: {type: object, required: [draft], properties: {draft: {type: string, description: In hex.}}}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/orders:
@@ -390,6 +526,8 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: carryOrder
+      parameters:
+        - {name: enclose, in: query, schema: {type: boolean}, description: "Only keep it, to go with the next record of a history."}
       summary: Hand this node a signed order of the mesh's authority
       requestBody:
         required: true
@@ -413,9 +551,12 @@ paths:
 
 components:
   securitySchemes:
-    token: {type: http, scheme: bearer, description: The `api-token` in the node's bundle. Its `read-token` serves for any GET.}
+    token: {type: http, scheme: bearer, description: The `api-token` in the node's bundle. Its `read-token` serves for any GET and for renew-evidence.}
 
   parameters:
+    given: {name: given, in: query, schema: {type: string}, description: "`START..END`: the two readings of this console's clock between which the command was given. Each answer has a reading, `BOOT.MILLISECONDS`, in its header `Emberline-Clock`. START may be left out if it is unknown."}
+    giver: {name: giver, in: query, schema: {type: string}, description: "`NAME.COUNT`, two whole numbers, for a client whose keys are no tokens. Its name is random, and its count rises with each command, as milliseconds do."}
+    run: {name: id, in: query, required: true, schema: {type: integer, format: int64}}
     index: {name: index, in: path, required: true, schema: {type: string}, description: "The entry's cursor or index."}
     after: {name: after, in: query, schema: {type: string}, description: Begin after the entry with this cursor.}
     state: {name: state, in: query, schema: {type: string, maxLength: 32}, description: "The unit's new state, which the receipt carries."}
@@ -427,6 +568,15 @@ components:
     wait: {name: wait, in: query, schema: {type: string, enum: [queued, accepted, delivered, confirmed]}, description: A submit waits for `accepted` by default.}
 
   responses:
+    RollCall:
+      description: The units in reach
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [answered]
+            properties:
+              answered: {type: array, nullable: true, items: {type: integer}, description: "Null until the census has ended."}
     Links:
       description: The links between fixed units, without those that are silent now
       content:
@@ -457,6 +607,10 @@ components:
       description: A refusal
       content:
         application/json: {schema: {$ref: "#/components/schemas/Error"}}
+    Run:
+      description: The run, as it stands now
+      content:
+        application/json: {schema: {$ref: "#/components/schemas/Run"}}
     Reported:
       description: The report is on this node's disk
       content:
@@ -474,7 +628,7 @@ components:
     Ids: {type: array, items: {type: integer}}
     Words: {type: array, items: {type: string}}
     ReceiptState: {type: string, enum: [unknown, delivered, done, failed, cancelled, disputed]}
-    Verdict: {type: string, enum: [applies, overridden, unknown, forged, order, unproven, repeat]}
+    Verdict: {type: string, enum: [applies, overridden, unknown, forged, order, unproven, repeat, superseded]}
 
     Error:
       type: object
@@ -483,7 +637,68 @@ components:
         error: {type: string, description: A code such as `queue_full`.}
         message: {type: string}
         id: {type: string, description: An event that this unit sends despite the error.}
-        holders: {type: array, items: {type: integer}, description: "With `held`: the consoles that may hold the subject."}
+
+    Plan:
+      type: object
+      required: [name, fault, checksum, steps]
+      properties:
+        name: {type: string}
+        fault: {type: string, nullable: true, description: "Why it cannot run, with the line. It then has no steps."}
+        checksum: {type: string}
+        steps:
+          type: array
+          items:
+            type: object
+            properties: {to: {type: string}, topic: {type: string}, action: {type: string}, start_s: {type: integer}, units: {$ref: "#/components/schemas/Ids"}}
+
+    Run:
+      type: object
+      required: [id, name, test, console, index, state, can_call_off, steps, call_offs]
+      properties:
+        id: {type: integer, format: int64}
+        name: {type: string}
+        test: {type: boolean, description: It is a silent test.}
+        console: {type: integer, description: The one that began it.}
+        index: {type: integer, format: int64}
+        time: {type: string, nullable: true}
+        state: {type: string, enum: [half sent, running, done, failed, calling off, called off]}
+        can_call_off: {type: boolean, description: "A unit may still sound, or carry a step out."}
+        steps: {type: array, items: {$ref: "#/components/schemas/Step"}}
+        call_offs: {type: array, items: {$ref: "#/components/schemas/Step"}}
+
+    Step:
+      type: object
+      properties:
+        to: {type: string}
+        topic: {type: string}
+        action: {type: string}
+        start_s: {type: integer, description: As the plan has it.}
+        index: {type: integer, format: int64, nullable: true}
+        starts: {type: string, nullable: true, description: No unit carries it out before this time.}
+        state: {$ref: "#/components/schemas/StepState"}
+        summary: {type: string}
+        units:
+          type: array
+          items:
+            type: object
+            properties:
+              node: {type: integer}
+              name: {type: string, nullable: true}
+              state: {$ref: "#/components/schemas/StepState"}
+              reason: {type: string, nullable: true}
+              done_by: {type: string, nullable: true, description: When this console learnt that it was done.}
+    StepState: {type: string, enum: [not sent, failed, disputed, overtaken, no word, no report, waiting, called off, done], description: "Gravest first. A step has the gravest of its units'."}
+
+    Sector:
+      type: object
+      required: [sector, holder, offered_to, seized_from, index, summary]
+      properties:
+        sector: {type: string}
+        holder: {type: integer, nullable: true}
+        offered_to: {type: integer, nullable: true}
+        seized_from: {type: integer, nullable: true}
+        index: {type: integer, format: int64, description: That of its last step.}
+        summary: {type: string}
 
     Receipt:
       type: object
@@ -501,24 +716,29 @@ components:
       properties:
         ticket: {type: integer, format: int64}
         console: {type: integer}
-        state: {type: string, enum: [saving, queued, pending, accepted, expired, cancelled, in_doubt, unsent]}
+        state: {type: string, enum: [saving, queued, pending, accepted, expired, in_doubt, unsent]}
+        outcome: {type: string, enum: [sending, sent, done, failed, overtaken, not sent, unknown], description: The word that the page shows.}
         summary: {type: string}
         index: {type: integer, format: int64, nullable: true, description: "Null until this console's log has it, which may be a moment after it is accepted."}
         cursor: {type: string, nullable: true, description: That of its entry.}
         stamp: {type: integer, format: int64, nullable: true}
         verdict: {type: string, nullable: true, enum: [applies, overridden, unknown, forged, null], description: "Null until `index` is known, and if it has no condition and nothing is known against it. Forged if this console was revoked first."}
         repeat: {type: boolean, nullable: true, description: "Another try is the one in the log, and this tells of that one. Null until the console has the log before its entry."}
-        cancelled_by: {type: integer, format: int64, nullable: true, description: "The ticket of the urgent command that overtook it."}
-        overtook: {type: array, items: {type: integer, format: int64}, description: "The first 64 tickets that it overtook. An earlier try of one may have gone out, so ask for its state."}
+        superseded_at: {type: array, nullable: true, items: {type: integer}, description: "The targets that owe a report, and at which another command holds instead. Null until this console can tell."}
+        superseded_by: {type: array, items: {type: integer, format: int64}, description: The indexes of those commands.}
         confirmed: {type: boolean}
         receipts: {type: array, items: {$ref: "#/components/schemas/Receipt"}}
         not_on_roster: {type: array, items: {type: integer}, description: "Silent targets that this console's roster lacks."}
         zone: {type: string, nullable: true}
         subject: {type: string, nullable: true}
+        topic: {type: string, nullable: true}
+        action: {type: string, nullable: true}
+        start_s: {nullable: true, type: object, additionalProperties: {type: number}}
         urgent: {type: boolean}
         if_quiet_since: {type: integer, format: int64, nullable: true}
         proof: {type: string, nullable: true, enum: [none, signature, macs, in_pack, null], description: "Null until it is stamped."}
         retry_key: {type: string}
+        other_try: {type: integer, format: int64, nullable: true, description: "This try has ended unsent, but the log has the same command at this index."}
         try_hash: {type: integer, format: int64, description: "Whichever console sends it, its entry's `retry_tag` has the same low 30 bits."}
         time: {type: string, format: date-time, nullable: true, description: "When it was submitted, by this machine's clock; after a restart, when it was stamped."}
         expiry_s: {type: number, nullable: true, description: "Null for `never`."}
@@ -532,13 +752,14 @@ components:
       required: [end, cursor]
       properties:
         end: {type: boolean}
-        cursor: {type: string, description: "Of the log's last entry, whomever that names."}
+        cursor: {type: string, description: "Of the log's last entry, whomever that names, and with what the reader is owed."}
         run: {type: string, description: "It changes whenever the node starts."}
         clock_s: {type: number, description: "The node's own clock, which never steps within a `run`."}
-        newest_skipped: {type: integer, format: int64, nullable: true, description: "If the node started at the present: the newest earlier command to this unit whose receipt a console has asked for."}
+        incident_began_at: {type: integer, format: int64, description: "The inbox has no entry up to this index, since those are of earlier incidents. Forget what you had saved of them."}
+        newest_skipped: {type: integer, format: int64, nullable: true, description: "If the node started at the present: the newest earlier command to this unit, of the reader's topic if it serves one, whose receipt a console has asked for."}
         newest_live: {type: integer, format: int64, nullable: true, description: "The newest of the log's last 32 entries that is not `catch_up`."}
         newest_off_roster: {type: integer, format: int64, nullable: true, description: "The newest index at which this id was retired, this unit had lost it, or the log did not yet have its zones. What was commanded before may have been superseded unseen."}
-        newest_unjudged: {type: integer, format: int64, nullable: true, description: "The newest entry to this unit that was left out as `unproven` or `unknown`. If the unit's last commands await a late signature, it is the first of those, and `cursor` stays before it."}
+        newest_unjudged: {type: integer, format: int64, nullable: true, description: "The newest entry to this unit that was left out as `unproven` or `unknown`. A read after `cursor` gives it once it applies, unless a later one of its topic comes first."}
 
     Entry:
       type: object
@@ -550,14 +771,31 @@ components:
         console: {type: integer}
         text: {type: string, description: For display only.}
         payload_base64: {type: string, format: byte}
-        targets: {type: array, items: {type: integer}, description: "With a zone: this node if it is a member, and otherwise empty."}
+        topic: {type: string, nullable: true, description: "For an entry of an earlier release, the one that its words suggest."}
+        action: {type: string, nullable: true, description: "Null if it has none, or if its words are no command of its topic."}
+        start_s: {nullable: true, type: object, additionalProperties: {type: number}, description: "The seconds after its stamp at which it starts, by a unit's name or id. `*` stands for all others."}
+        targets: {type: array, items: {type: integer}, description: "With a zone: this node if it is a member, and otherwise empty. It leaves out those in `superseded_at`."}
+        superseded_at: {type: array, nullable: true, items: {type: integer}, description: "The units at which another command holds instead, so they do not act on this one. Null if this node cannot tell."}
+        superseded_by: {type: array, items: {type: integer, format: int64}, description: The indexes of those commands.}
+        may_be_superseded: {type: boolean, description: "This node cannot tell for some unit."}
+        urgent: {type: boolean, nullable: true, description: "Null if it has no `span`."}
+        span:
+          nullable: true
+          type: object
+          description: "It was given between `start` and `end`, on the scale of stamps. `start` is null if unknown. A broadcast has no span, nor has an entry of an earlier release."
+          properties:
+            start: {type: integer, format: int64, nullable: true}
+            end: {type: integer, format: int64}
+            on_clocks: {type: array, items: {type: object, additionalProperties: {type: integer, format: int64, nullable: true}}, description: "Only if the span is wide, as after a power cut: its `start` and `end` on each other `clock`."}
+        giver: {nullable: true, type: object, additionalProperties: true, description: "Its `name`, and a `count` that rises with each of its commands. `token` is true if both are from the retry key."}
         zone: {type: string, nullable: true}
         zone_size: {type: integer}
         zone_except: {$ref: "#/components/schemas/Ids"}
+        zone_shown_at: {type: integer, format: int64, nullable: true, description: "If its sender gave `expect_targets`: it is for no unit that has joined the zone, or gained its topic, since this index."}
         subject: {type: string, nullable: true}
         if_quiet_since: {type: integer, format: int64, nullable: true}
         quiet_zones: {type: array, items: {type: integer, format: int64}}
-        repeat_of: {type: integer, format: int64, nullable: true, description: "Only with the verdict repeat: the index of the first try, or null if an urgent command cancelled that."}
+        repeat_of: {type: integer, format: int64, nullable: true, description: "Only with the verdict repeat: the index of the first try. In an entry of release 3.0.0, it is null if an urgent command had cancelled that."}
         by_name: {type: boolean, description: "Its sender gave a target's name, or a list with a zone."}
         wording:
           type: object
@@ -569,7 +807,7 @@ components:
             numbered: {type: array, items: {type: integer}, description: The targets that were given by id.}
         roster_number: {type: integer, format: int64, description: The last change of the roster that its console knew.}
         passed_by: {type: array, items: {type: integer, format: int64}}
-        overtaken: {type: array, items: {type: integer, format: int64}}
+        overtaken: {type: array, items: {type: integer, format: int64}, description: "Only in entries of earlier releases, like `passed_by`. Their hashes cover both."}
         verdict: {$ref: "#/components/schemas/Verdict"}
         authenticated: {type: boolean, description: "This node has checked that its console gave it."}
         awaits_proof: {type: boolean, description: "Only if true: it was proved to the unit that this one replaces, and will read `applies` once its console has signed for it."}
@@ -579,7 +817,6 @@ components:
         own_name: {type: string, nullable: true, description: "If this unit is a target: the name that it had at that index."}
         reported: {type: string, enum: [done, failed], description: "What this unit has reported of it, if that is among its last 256 reports."}
         came_in_time: {type: boolean, description: "If this unit is a target: it has an expiry, which had not surely passed when it was delivered here. The node keeps the last 256."}
-        failed_before: {type: boolean, description: "Likewise: the mesh says that an earlier unit or data folder with this id reported it as failed. That has no proof."}
         vs_installation: {type: string, enum: [before, after, unknown], description: "Which of the two the node can prove. It proves `before` only until its folder's first restart."}
         age_min_s: {type: number, description: "It is at least this old."}
         age_max_s: {type: number, nullable: true, description: "It is at most this old; null if there is no bound. Unlike `age_s`, it outlasts a restart."}
@@ -598,6 +835,7 @@ components:
         compressed_base64: {type: string, format: byte, description: "Only if the payload travelled compressed. The hash and the proof then cover this."}
         hash: {type: string}
         time: {type: string, format: date-time, nullable: true, description: "With `record`, at a console: when it was stamped."}
+        names: {type: object, additionalProperties: {type: string}, description: "With `record`: by their ids, the names that its console and targets had at that index."}
         time_clock: {type: integer, nullable: true, description: The console whose clock gave `time`.}
         time_estimated: {type: boolean, description: "The true time may be earlier, by the length of a power cut to the field."}
         receipts: {type: array, nullable: true, items: {$ref: "#/components/schemas/Receipt"}}
@@ -620,6 +858,8 @@ components:
         name: {type: string, nullable: true}
         zones: {$ref: "#/components/schemas/Words"}
         kind: {type: string, nullable: true, description: "Such as `gate`."}
+        topics: {$ref: "#/components/schemas/Words"}
+        any_topic: {type: boolean, description: "Its kind is blank or unknown, so it owes a report whatever a command's topic."}
         latitude: {type: number, nullable: true}
         longitude: {type: number, nullable: true}
 
@@ -631,6 +871,8 @@ components:
         name: {type: string, nullable: true}
         zones: {$ref: "#/components/schemas/Words"}
         kind: {type: string, nullable: true, description: "Such as `gate`."}
+        topics: {$ref: "#/components/schemas/Words"}
+        any_topic: {type: boolean, description: "Its kind is blank or unknown, so it owes a report whatever a command's topic."}
         latitude: {type: number, nullable: true}
         longitude: {type: number, nullable: true}
         heard: {type: boolean, nullable: true, description: "It answered the last census, or has sent a receipt since; null if the census was called over two minutes ago, and ended over 40 s ago."}
@@ -641,8 +883,28 @@ components:
         state_age_s: {type: number, nullable: true, description: "The age of the last answer or receipt that vouched for `state`."}
         last_command_known: {type: boolean, description: "False if this console lacks that part of the log."}
         last_command: {$ref: "#/components/schemas/UnitCommand"}
-        wanted_known: {type: boolean, description: "False if this console cannot tell `wanted`, which is the command that the page judges this unit by."}
+        condition: {$ref: "#/components/schemas/Condition"}
+        condition_topic: {type: string, nullable: true, description: "The topic that gave `condition`."}
+        ready: {type: boolean, nullable: true, description: "A program serves each of its topics. Null if none is expected, or it is not known."}
+        wanted_known: {type: boolean, description: "This and `wanted` are those of its gravest topic."}
         wanted: {$ref: "#/components/schemas/UnitCommand"}
+        by_topic:
+          type: array
+          items:
+            type: object
+            properties:
+              topic: {type: string, nullable: true, description: "Null for the unit's newest command, if that has none."}
+              condition: {$ref: "#/components/schemas/Condition"}
+              ready: {type: boolean, nullable: true}
+              position: {type: string, nullable: true, description: "Its part of `state`."}
+              side: {type: string, nullable: true, description: "A gate's position as `open` or `close`."}
+              wanted_known: {type: boolean, description: "False if this console cannot tell its last standing command of this incident."}
+              wanted: {$ref: "#/components/schemas/UnitCommand"}
+
+    Condition:
+      type: string
+      description: Gravest first. The manual's page on operating explains each.
+      enum: [silent, failed, disputed, not_ready, astray, moving, not_done, no_position, low_battery, wanted_unknown, no_state, scheduled, unchecked, well]
 
     UnitCommand:
       type: object
@@ -656,6 +918,7 @@ components:
         verdict: {$ref: "#/components/schemas/Verdict"}
         receipt: {$ref: "#/components/schemas/ReceiptState"}
         receipt_proven: {type: boolean, description: The unit has proved that receipt to this console.}
+        action: {type: string, nullable: true}
         reason: {type: string, nullable: true}
 
     Status:
@@ -666,6 +929,8 @@ components:
         name: {type: string, nullable: true}
         zones: {$ref: "#/components/schemas/Words"}
         role: {type: string, enum: [relay, console]}
+        topics: {$ref: "#/components/schemas/Words"}
+        any_topic: {type: boolean, description: "Its kind is blank or unknown, so it owes a report whatever a command's topic."}
         mesh: {type: string}
         summary: {type: string}
         pause:
@@ -686,6 +951,8 @@ components:
         inherited: {type: integer, format: int64, description: "The entries through this index, and their stamps, are of the mesh that this one succeeds."}
         twins: {type: array, items: {type: integer}, description: "The ids that two running units have."}
         disputed: {type: array, items: {type: integer}, description: "The ids that have been installed twice, and so confirm nothing."}
+        incident_began_at: {type: integer, format: int64, description: "The entries through this index are of earlier incidents, or inherited. Nothing that they ordered is wanted any more."}
+        incident_cursor: {type: string, nullable: true, description: "Read the log after this for the present incident. Null while that entry is damaged."}
         read_only: {type: boolean, description: The token of this request can only read.}
         checks_proofs: {type: boolean, description: "Always true."}
         demands_proof: {type: boolean, description: "Its mesh signs every broadcast."}
@@ -705,6 +972,15 @@ components:
         entries_refilled: {type: integer, format: int64}
         backlog: {type: integer, description: "Commands known to be on their way."}
         view: {type: integer, format: int64}
+        history:
+          type: object
+          description: "A `go-on` without a quorum begins a new history. Units of two histories share no entry past its start."
+          required: [name, began_after, halted_by, met]
+          properties:
+            name: {type: string, description: "Four hex digits; `0000` for a mesh's first."}
+            began_after: {type: integer, format: int64}
+            halted_by: {type: string, nullable: true, description: "The working history that has halted this node."}
+            met: {type: array, items: {type: string}, description: "The others that it has heard of since it started."}
         view_name: {type: integer, format: int64}
         voter: {type: boolean}
         voters: {$ref: "#/components/schemas/Ids"}
@@ -726,6 +1002,7 @@ components:
             last: {type: string}
             key: {type: integer, description: "The number of the mesh's key in use."}
             key_name: {type: string, description: "Tells apart two keys of that number, as after `go-on`."}
+            displaced: {type: array, items: {type: integer}, description: "The ids whose replaced or retired units have the key in use."}
             next_key: {type: integer, nullable: true, description: "That of a key that waits."}
             revoked: {type: boolean}
             standing: {type: string, enum: [holder, awaited, replaced, retired, revoked], description: "Whether this unit has its id, by the log."}

@@ -11,6 +11,8 @@ Every console's clock is waited for, so a death stops the order until the voters
 
 Noticing is most of it. A voter sees a clock through 10 hops of thrift, and must allow for all of that. A neighbour expects a frame every 0.28 s.
 
+Nodes at the rim of a cut were witnesses too, [until their false reports ended that](slack.md).
+
 ## What was built, and what each part gains
 
 Single runs on tuning seeds, with four deaths each at 10 a second. The first four parts are in `c227326d`, and the rest in `d29e6a9d`.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-In `bench/quarter-replaced` a scattered quarter of 600 nodes comes back empty, 1,500 commands behind, under 10 commands a second. The order stalled for 23 s, cost was
+In `quarter-replaced` (a folder of `bench` until `65145115`) a scattered quarter of 600 nodes comes back empty, 1,500 commands behind, under 10 commands a second. The order stalled for 23 s, cost was
 1.82, and 655 accepted commands were not everywhere by the end.
 
 A line a second from every node showed the chain. Refill took every idle slot, so 57% of its frames collided, and 46% of the live ones. Links then measured poor, the share

@@ -46,7 +46,7 @@ A story found a lower bound of 133 s on a new entry: a node had noted that index
 
 ## The leads
 
-"A field that leaps as it starts knows of no break" was real: it is `RestartStory.NorIfThatLeapCameAsTheFieldBooted`, which now passes. The gate's own clock went with the old gate.
+"A field that leaps as it starts knows of no break" was real: it is `RestartStory.ARelayThatMissedALeapAsTheFieldBootedHidesNoLaterPowerCut`, which now passes. The gate's own clock went with the old gate.
 
 ## Results and cost
 

@@ -2,7 +2,7 @@
 
 This follows [rounds-and-the-account.md](rounds-and-the-account.md). Figures are p99 and cost, each from one run, and one run's p99 varies by a tenth or more. "Incident N" is a tuning incident, and "the strip" is incident 09 of seed 9613, which is 33 hops long. Balances are in frames a node.
 
-**The count is true, but on six fresh incidents it gained no time and cost 0.015 more.** Tuning incidents had gained a tenth.
+**The count is true, but on six fresh incidents it gained no time and cost 0.015 more.** Tuning incidents had gained a tenth. [It has since been deleted](slack.md).
 
 ## The bound
 

@@ -65,7 +65,7 @@ These throwaway scripts each showed a bug of an earlier release, and are not in 
 | --- | --- | --- | --- |
 | `rezoned_unit_gets_old_commands`, `rezoned_gate_obeys_old_command`, `gate_obeys_old_zone_command` | `--rename` needs a console | held | `test_names_and_zones_move_at_one_index_and_history_stays` |
 | `name_moved_in_two_steps_moves_wrong_gate` | the same, and it awaited an alarm | held | `test_a_command_that_waited_while_its_name_moved_reaches_no_wrong_gate` |
-| `zone_confirmed_after_console_restart` | likewise | held | `StaleConsoleStory.ItAwaitsTheMembersThatTheZoneHasAtTheCommandsIndex` |
+| `zone_confirmed_after_console_restart` | likewise | held | `StaleConsoleStory.AStaleConsoleAwaitsTheMembersThatTheZoneHasAtTheCommandsIndex` |
 | `condition_misses_new_zone` | `--rename` needs a console | held | `StaleConsoleStory.AConditionThatMissedItsTargetsNewZoneFails` |
 | `routine_follows_urgent` | the same | held | `StaleConsoleStory.NothingOlderFollowsAnUrgentCommandAtANewMember` |
 | `urgent_cancels_other_zone` | the same | held | the audit's "nothing is dropped without cause" |

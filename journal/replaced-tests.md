@@ -61,7 +61,7 @@ The original file of these eight scenes was also run against `657159a4`, with a 
 
 | test | what it had lost | result |
 | --- | --- | --- |
-| `TwinStory.DistantTwinsThatStartWithTheField…` | A spare now gets a nonce of its own, so the twin was no longer a copy. | **fails** with no serials: `OpenBugNorDoCopiesOfOneUsedCard`. Passes with them: `NorDoesACopyOfAUsedCardOnABoardWithASerial` |
+| `TwinStory.DistantTwinsThatStartWithTheField…` | A spare now gets a nonce of its own, so the twin was no longer a copy. | **fails** with no serials: `OpenBugNorDoCopiesOfOneUsedCard`. Passes with them: `ACopyOfAUsedCardOnABoardWithASerialConfirmsNoCommand` |
 | `TwinStory.TwinsThatStandFarApart…` | the same | passes: `NorCanCopiesOfOneCard` |
 | `RetryAfterBacklog.ListsTell…` | that the urgent command goes first | **fails**: `OpenBugTheUrgentCommandDoesNotWaitForItsLists` |
 | `RetryProperty` | first tries, and that no try is denied once an earlier one is in the log | passes 50,000 stories |
@@ -137,7 +137,7 @@ Every change under `tests`, to the simulator's checkers and to the guarantees wa
 | the timed "open", now in `test_timed_moves.py` | as strict. The 5 s that are left are a choice, since waiting until the order has passed the start would end them, and make every timed move late |
 | a zone and a unit that was added with no console | restated: no console can know of that unit, so `provision` now ends with 4 and calls it pending. Until then **its zone is still confirmed without it**. Seven files expect that code, and changed in nothing else |
 | a change of the roster across `go-on` | stricter: an alarm no longer passes |
-| `TwinStory.NorDoCopiesOfOneUsedCard` | as strict. The simulator marks both units as the daemon would. Boards with one and the same serial are left out by choice, and not because nothing could tell |
+| `TwinStory.CopiesOfOneUsedCardConfirmNoCommand` | as strict. The simulator marks both units as the daemon would. Boards with one and the same serial are left out by choice, and not because nothing could tell |
 | a start at the present between two tries was put among the guarantees' limits | **wrong**, since a design can tell. It went back to the known issues, with an expected failure |
 | `Repeat.ANodeThatStartedLate…`, once that had its cure | stricter: it restarts the node, and demands `unknown` where the console had read too little. The expected failure beside it passes unchanged |
 | soak: `vs_installation` | stricter on a wrong answer, since a false `before` has no excuse. **Weaker** on `unknown`: all of a unit's time off between a cut and its catching up is excused, though it may have shared a clock by then |
@@ -249,7 +249,7 @@ Each was read by someone who had not written it.
 | eleven tests of `Gate`, for `act`'s one set of rules | most had asserted a bug. Two checks, of requests for evidence and of reads, had become weaker, and are strict again |
 | `Log.HaltsWhenARefillDoesNotChain…` and four of `ForkWatchTest` | as strict on delivery: the old halts let garbage or a stray stop a sound node. The first no longer shows that a contradicted node comes to halt |
 | the cipher's and the nonces' tests | as strict or stricter |
-| `OrderHistories.NorOnceTheMeshIsOnlyOneViewBehindIt` makes its view by a voter's restart | as strict |
+| `OrderHistories.AShorterLogIsNotAdoptedOnceTheMeshIsOnlyOneViewBehindIt` makes its view by a voter's restart | as strict |
 | `test_board.py` awaits no relay for "close and sound"; `test_names.py` waits for catch-up; a roster's zones are not parted by commas | as strict, or had asserted a bug |
 | `CountermandStory.ARetryIsNewIfItsFirstTryHadExpired…` | it had asserted an "open" after its urgent "close" |
 | `RetryProperty` allows lone countermands | too loose: any urgent entry excused a void one. Now only a later one does. Any lone countermand still excuses a routine entry, as any marks did |

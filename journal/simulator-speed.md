@@ -73,3 +73,16 @@ with each slot, and the field is 17 hops wide. What remains is a smaller node, a
 ## Reading ahead was removed
 
 It gained about 5%, and put a `warm_cache()` into 21 files of the core and into the public `Node`. No field unit needs it, so it went.
+
+## Why it grew after 3.0.0
+
+Three alternating pairs had put `65145115` 2 to 31% above `1efd0f66` in processor time. Callgrind, which load does not move, counts 3.8% more instructions on `scenarios/small` (3,118 and 3,236 million). `perf`, on a short incident of 250 nodes with both builds running at once, counts 6.6% more samples, for as many frames. The rest of that range was probably the host's.
+
+| cause | instructions | samples |
+| --- | --- | --- |
+| A frame whose tag is masked is opened by sealing it twice, as OpenSSL withholds a message with a wrong tag (`2676cdf4`) | +1.8% | +1.5% |
+| `ForkWatch` looks each frame's sender up in a hash table, which misses the cache (`cedf45f4`) | not counted apart | +1.2% |
+| The order does more after each event; `Seats::update` is new among its dearest | +0.9% | +0.9% |
+
+No other class gained over 0.4%. Nothing was changed. CCM built on one pass of AES would give the tag and the message together, and the sender's history could lie in the neighbour's record, which every frame reads anyway.
+A larger prize is older: `expf` and `exp2f` take 11 to 13% of all time in both builds. `RateEstimator` works out two exponentials for every question, often many times in one instant.

@@ -35,7 +35,7 @@ syncs, to catch only damage that coincides with a power cut. [Now it is](bugs/da
 
 The first version rebuilt the file only when a write failed with `SQLITE_CORRUPT`. The damage test then found a single byte after
 which refilling reported success and an entry stayed unreadable; a key out of order does that, and SQLite does not notice it while
-writing. Now a read that finds nothing makes the next write check the file's structure first, at most once in ten minutes.
+writing. Now a read that finds nothing makes the next write check the file's structure first, at most once in ten minutes. A long log [is no longer checked](long-logs.md).
 
 ## Syncing at the start
 
@@ -94,7 +94,7 @@ came back meanwhile, a node that believes itself wiped would overwrite a sound f
 | a write, sync or checkpoint fails | The write fails, and the store starts over in the same way, on new connections. SQLite makes no checkpoints of its own, since it would drop their errors. |
 | a read fails | It reads once more. A second failure is damage, but nothing is mended unless the card takes a new file, `probe`, and gives it back. A rebuild gives up an entry only after ten more vain tries, with a good probe after each. A running node whose database will not open again keeps trying, and only a restart replaces that file. A start that finds damage looks ten more times in 3 s, or for a minute if reads fail. A node whose card is still out then must be restarted. |
 | records are damaged at a start, the database is behind its seal, or a place of the seal is unreadable or gone and the database is not ahead of the other | The node raises an alarm, and rejoins as a wiped one. |
-| damage shows while it runs | It builds a new database. The records come from memory, where they stay from the start on, and entries that are lost are refilled. |
+| damage shows while it runs | Among the entries of a long log, it writes around it. Otherwise it builds a new database. The records come from memory, where all but the retry keys stay from the start on, and entries that are lost are refilled. |
 | there is no room for a write-ahead log, or the card is write-protected | It reads the files as they are. Each write tries again, but write protection needs a restart. |
 
 On a card that syncs in under 2 s, damage never passes for an older folder.

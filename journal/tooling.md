@@ -56,3 +56,21 @@ The two presets' process tests still take turns. The quick check leaves out a li
 ## One warm-up for many cases
 
 `emberline-cases` forks the simulator after the warm-up. Five cases took 385 s of CPU in place of 523, and their records were the same byte for byte.
+
+## No idle cores, and nothing checked twice
+
+CI took 2,131 s of 32 cores. Of the 1,278 s of the release's CTest, about 1,000 went on the seeded stories: each booked eight cores, so CTest ran them last, and a story's quick seeds waited for its slowest.
+
+On a busy machine the simulated stories take about 2,800 CPU-s, and the seeded ones 1,400 for each of eight seeds. So 32 cores need 440 s at best. The longest single test takes 146 s. A cold release build takes 4,900 CPU-s, of which linking is under 15, so a quicker linker was not tried.
+
+| change | why |
+| --- | --- |
+| A test for each seed, whose figures pass through a file to the story's own test | No core is booked and idle. CTest runs what others wait for first. |
+| `tests/slow.txt` is in order, and gives CTest and pytest their costs | A fresh build knows no times. |
+| pytest hands out tests one by one (`loadgroup`), to five workers for eight cores | Debian's xdist 3.1 otherwise deals runs of neighbouring tests, and cannot take them back. |
+| The two presets run side by side, and only their real-time tests take turns, by a lock | The sanitized build and both CTests used to wait for tests that mostly sleep. |
+| `scripts/check-sources` remembers what passed clang-tidy and the ARM check | Linting a change of 20 files again took 8 s for 43. The key is the text, since preprocessing drops `NOLINT`. |
+
+What each gains by itself in a whole run was not measured: that needs an idle machine.
+
+The checkout's path is in a generated header that five sources include. As a flag it kept ccache from sharing any test between checkouts, about 2,100 CPU-s in the release alone.

@@ -1,5 +1,7 @@
 # Fields of 50 to 300 hops
 
+[Batons](batons.md) have since replaced the collections of this page.
+
 ## The problem
 
 Fixed times assumed about 20 hops. A line of 113 took 21 to 26 s, and on one of 80 [an accepted command was lost](bugs/far-evidence-came-too-late.md). [The design](../docs/maintainers/forwarding.md#wide-fields) is in the manual.

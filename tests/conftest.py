@@ -2,12 +2,29 @@
 
 import json
 import os
+import shutil
 import subprocess
 from pathlib import Path
 
 import pytest
 
 REPOSITORY = Path(__file__).resolve().parent.parent
+
+
+def pytest_collection_modifyitems(items):
+    """Slow tests start first."""
+    slow = [line for line in (REPOSITORY / "tests/slow.txt").read_text().splitlines() if line.startswith("tests/")]
+    items.sort(key=lambda item: next((rank for rank, name in enumerate(slow) if item.nodeid.startswith(name)),
+                                     len(slow)))
+
+
+@pytest.fixture
+def tmp_path(tmp_path, request):
+    """Only a failed test's folder is kept, since all of them together take 20 GB."""
+    failures = request.session.testsfailed
+    yield tmp_path
+    if request.session.testsfailed == failures:
+        shutil.rmtree(tmp_path, ignore_errors=True)
 
 
 @pytest.fixture(scope="session")

@@ -240,7 +240,7 @@ private:
     void hear_packet(Instant now, BitReader& in, Stamp time) {
         if (packets_.hear_packet(now, in, time)) {
             control_.reset(now, random_);
-            repair_.on_live_progress(now);
+            repair_.checkpoints().on_live_progress(now);
         }
         riders_.hear(in, time, packets_.newest());
     }

@@ -13,6 +13,6 @@ def cpu_seconds_by_thread(process: Path) -> dict[str, float]:
 
 
 def numbers_in(text: str) -> dict[str, float]:
-    """From lines of a name and a whole number, as in `io`, `smaps_rollup` and a node's metrics."""
+    """From lines of a name and a number, as in `io`, `smaps_rollup` and a node's metrics."""
     rows = [line.replace(":", " ").split() for line in text.splitlines()]
-    return {row[0]: float(row[1]) for row in rows if len(row) > 1 and row[1].isdigit()}
+    return {row[0]: float(row[1]) for row in rows if len(row) > 1 and row[1].replace(".", "", 1).isdigit()}

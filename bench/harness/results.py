@@ -39,7 +39,7 @@ def figures_of(run: Run, report: dict[str, Any], usual: Run | None) -> dict[str,
         "stall": report["stall_s"], "frame_rate": report["frames_per_node_s"],
         "hops": run.about["hops"], "wall": run.wall_s,
     }
-    for name in ("calm", "urgent", "others", "bystanders", "confirm"):
+    for name in ("calm", "urgent", "others", "bystanders", "confirm", "gap"):
         if report.get(f"{name}_s", {}).get("count"):  # a build for comparison may not report it
             figures[name] = report[f"{name}_s"]["p99"]
     if report["heals"]:

@@ -1,6 +1,7 @@
 """Which scenarios each suite runs, and the figures that they must and should reach."""
 
 from dataclasses import dataclass
+from pathlib import Path
 
 
 @dataclass(frozen=True)
@@ -15,6 +16,7 @@ class Row:
     name: str
     targets: tuple[Target, ...] = ()
     usual: str | None = None  # the calm scenario whose p99 a disturbed one must return to
+    folder: Path | None = None  # of a scenario that is given, not drawn: a seed then changes only its luck
 
 
 def p99(required: float | None, goal: float | None = None) -> Target:
@@ -124,12 +126,33 @@ SUITES = {
         row("nodes150-1", COST),
         *(row(name) for name in ("duds", "fire-quiet", "blast")),
     ],
+    "zones": [
+        *(row(name, Target("gap", 3), Target("cost", 0.75)) for name in ("zones-3", "blocks-3")),
+        *(row(name, Target("gap", 5), Target("cost", 0.85)) for name in ("slow-zones-3", "few-gates-3")),
+        row("strewn-3", Target("gap", 10)),
+        row("all-once", Target("gap", 3)),
+        *(row(name, Target("gap", 30)) for name in ("zones-10", "zones-25", "all-3")),
+        *(row(name) for name in ("zones-restarts", "zones-burn", "zones-sinr")),
+    ],
     "incidents": [row(f"incident-{number:02}") for number in range(1, 41)],
+    "short": [row(f"short-{number:02}") for number in range(1, 17)],
+    "large": [row(f"large-{number:02}") for number in range(1, 17)],
+    "full-size": [row(f"full-size-{number:02}") for number in range(1, 4)],
+    "bands": [row(f"band-{number:02}") for number in range(1, 17)],
 }
 ROWS = {entry.name: entry for suite in SUITES.values() for entry in suite}
 
 
+def rows_named(name: str) -> list[Row]:
+    if name in SUITES or name in ROWS:
+        return SUITES.get(name) or [ROWS[name]]
+    folders = sorted(file.parent for file in Path(name).rglob("scenario.toml"))
+    if not folders:
+        raise KeyError(name)
+    return [Row(str(folder), folder=folder) for folder in folders]
+
+
 def choose(names: list[str]) -> list[Row]:
-    """The named suites and rows, with the calm rows that they refer to. Raises KeyError for an unknown name."""
-    rows = [entry for name in names for entry in (SUITES[name] if name in SUITES else [ROWS[name]])]
+    """The named suites, rows and folders of scenarios, with the calm rows that they refer to. Raises KeyError."""
+    rows = [entry for name in names for entry in rows_named(name)]
     return list(dict.fromkeys([*rows, *(ROWS[entry.usual] for entry in rows if entry.usual)]))

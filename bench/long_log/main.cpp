@@ -11,6 +11,7 @@
 #include "core/replica/log/recovery.h"
 #include "core/service/command/command_body.h"
 #include "core/service/command/judged_log.h"
+#include "core/service/command/try_tag.h"
 #include "daemon/logbook/logbook.h"
 #include "store/store.h"
 
@@ -84,6 +85,7 @@ ExitCode fill(const Options& options, Output& output) {
     for (LogIndex index = log.tip().index + 1; index <= options.entries; ++index) {
         Entry entry{.payload = Bytes(payload_bytes)};
         std::ranges::generate(entry.payload, [&] { return static_cast<std::uint8_t>(random.next()); });
+        entry.retry_tag = packed(shortened({.hash = random.next(), .is_checked = true}));
         if (!config.directory.units.empty()) {
             address(entry, config.directory, random);
         }

@@ -15,7 +15,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps restarting"
       - alert: EmberlinePaused
-        expr: emberline_paused_seconds > 30
+        expr: emberline_paused_seconds > 30 * emberline_slowdown
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} is not delivering; `emberline status` says why"
@@ -25,8 +25,21 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has an alarm; `emberline status` shows it"
+      - alert: EmberlineUnitNotReady
+        expr: emberline_topics_not_ready > 0 or emberline_units{condition="not_ready"} > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} knows of a gate or a siren that no program serves; see `emberline nodes`"
+      - alert: EmberlineUnitAstray
+        expr: emberline_topics_astray > 0 or emberline_units{condition="astray"} > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} knows of a position that is not the wanted one; see `emberline nodes`"
       - alert: EmberlineNoVoterToSpare
-        expr: emberline_voters_to_spare < 1 and emberline_voters > 2
+        expr: >-
+          emberline_voters_to_spare < 1 and emberline_voters > 2
+          and emberline_uptime_seconds > 120 * (emberline_slowdown - 1)
         for: 2m
         labels: {severity: warning}
         annotations:
@@ -74,8 +87,8 @@ groups:
         annotations:
           summary: "A target has not reported on a command from {{ $labels.instance }}"
       - alert: EmberlineCommandsSlow
-        expr: histogram_quantile(0.9, rate(emberline_command_accept_seconds_bucket[5m])) > 10
+        expr: histogram_quantile(0.9, rate(emberline_command_accept_seconds_bucket[5m])) > 10 * emberline_slowdown
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "A tenth of the commands at {{ $labels.instance }} take over 10 s to be accepted"
+          summary: "A tenth of the commands at {{ $labels.instance }} take over 10 s, times the slow-down, to be accepted"

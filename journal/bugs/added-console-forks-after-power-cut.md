@@ -8,7 +8,7 @@
 
 **Cost.** With such a console off, the wait is 25 s, as for any other.
 
-**Tests.** `OrderPowerCuts.AndAsLongIfItWasAddedLater` and `OrderSeats.OrIsAConsoleThatWasAddedLater`.
+**Tests.** `OrderPowerCuts.TheVotersWaitAsLongForAConsoleThatWasAddedLater` and `OrderSeats.AConsoleKnowsWhetherItsVoteIsNeededBesideAConsoleThatWasAddedLater`.
 
 ## If the cards lose its order too
 

@@ -6,4 +6,4 @@
 
 **Fix.** It judges as `act` does: again until it knows, and in doubt once it has caught up.
 
-**Test.** `OwnCommandsStory.AlsoIfItKnewNoAgeAtFirst`.
+**Test.** `OwnCommandsStory.ANodeRemembersWhatCameBeforeItsExpiryThoughItKnewNoAgeAtFirst`.

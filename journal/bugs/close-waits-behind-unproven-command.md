@@ -6,4 +6,4 @@
 
 **Fix.** An entry is held back only while every later command to the unit awaits its signature too. `act` had a like fault: an older "close" waited 20 s for the proof of a command that the gate could not have understood. It no longer waits for that. The node knows no topics, so its own wait delayed that "close" by 40 s more. An inbox now ends at once before the unproven command, and `act` reads on without waiting.
 
-**Tests.** `SwapStory.NorDoesOneFromBeforeTheEnrolment`, `SwappedGate.AwaitsNoProofOfACommandThatItCouldNotObey`.
+**Tests.** `SwapStory.ACommandFromBeforeTheEnrolmentWaitsForNoSignature`, `SwappedGate.AwaitsNoProofOfACommandThatItCouldNotObey`.

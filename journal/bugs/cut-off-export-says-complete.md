@@ -8,4 +8,4 @@
 
 **Left.** It is complete until the node notices its cut, which takes a signed-off console a minute. No test shows that.
 
-**Test.** `test_nor_is_an_export_at_one_that_is_cut_off`.
+**Test.** `test_an_export_at_a_console_that_is_cut_off_is_not_called_complete`.

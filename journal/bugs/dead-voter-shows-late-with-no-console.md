@@ -4,7 +4,7 @@
 
 **Cause.** With no pulse, a voter's word rides on hellos. It was called after 100 s of silence, and 30 s later still if an earlier call had named it.
 
-**Fix so far.** That second wait is gone, and the first is 70 s. `SeatStory.AndTheyShowIn80SecondsWheneverTheyDie` shows it. Less patience calls live voters, and breaks the idle bound of 0.1:
+**Fix so far.** That second wait is gone, and the first is 70 s. `SeatStory.DeadVotersShowIn80SecondsWheneverTheyDie` shows it. Less patience calls live voters, and breaks the idle bound of 0.1:
 
 | patience | longest to show | frames a node a second, on 100 nodes |
 | --- | --- | --- |

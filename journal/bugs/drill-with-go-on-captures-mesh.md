@@ -13,4 +13,4 @@ At first no such node took the key while its own order worked. The tester of thi
 
 **Left.** A stray that went on alone has a working order. It looks just like the sole survivor of a true order, so a mesh that has logged nothing still follows it, and one whose order stands for 70 s takes its key. `BesideAStrayConsole.OpenBugAnUnusedMesh…` is expected to fail.
 
-**Tests.** `AfterADrill.NorDoesItIfTheDrillHadAnOrderToGoOn` and the three after it.
+**Tests.** `AfterADrill.TheStraysKeyShutsNoSoundGateOutIfTheDrillHadAnOrderToGoOn` and the three after it.

@@ -6,4 +6,4 @@
 
 **Fix.** A target drops its reports of entries before its first index. A console that had not heard them reads `unknown`.
 
-**Test.** `Receipts.NorDoesItTellWhatItHadReportedOfALogThatMayBeAnother`.
+**Test.** `Receipts.AUnitDoesNotTellWhatItHadReportedOfALogThatMayBeAnother`.

@@ -11,4 +11,4 @@ An added console that the voters' cards have forgotten is not among those that m
 
 **Tests.** `NewMeshStory.TheOrderResumesInAMinute…`, whose line of 40 took 134 to 140 s, and `AndInHalfAMinute…`.
 
-**Left.** While a console is off, the wait is as long as before. Waiting less could lose a command that only it holds.
+**Later,** [floods measured the width](../width-from-floods.md), which ended the long wait for a console that is off too.

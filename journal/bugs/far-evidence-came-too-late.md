@@ -6,4 +6,4 @@
 
 **Fix.** Every wait for evidence grows with [the measured width](../width.md). A node that does not know the width assumes that all nodes stand in one line.
 
-**Tests.** `WidthStory.AFarConsolesEvidenceComesInTime` and `SoItDoesBeforeTheWidthIsKnown`.
+**Tests.** `WidthStory.AFarConsolesEvidenceComesInTime` and `AFarConsolesEvidenceComesInTimeBeforeTheWidthIsKnown`.

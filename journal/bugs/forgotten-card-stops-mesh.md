@@ -8,4 +8,4 @@
 
 **Fix.** [Sittings](../sittings.md).
 
-**Tests.** `Either/Outpost.ACardForgotten…`, `OneWithAShorterLogHaltsToo` and `ADrillsEventDoesNotReachTheConsole`, and `swarm --trait copied_field`.
+**Tests.** `Either/Outpost.ACardForgotten…`, `ACardWithAShorterLogHaltsToo` and `ADrillsEventDoesNotReachTheConsole`, and `swarm --trait copied_field`.

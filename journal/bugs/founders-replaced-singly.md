@@ -8,4 +8,4 @@
 
 **Cost.** An operator who installed from a copy may meet the refusal at a later replacement, and must then delete the entries. Founders that were installed, and lost before their first start, still pass for ones that ran: status then gives the remedy.
 
-**Test.** `test_nor_are_they_replaced_one_by_one`.
+**Test.** `test_founders_are_not_replaced_one_by_one_before_their_mesh_may_have_begun`.

@@ -6,4 +6,4 @@
 
 **Fix.** An inbox ends before the entry, with its cursor there, for as long as the proof is lacking. A later command that needs no proof still moves the cursor past it, or a "close" could wait for ever.
 
-**Test.** `test_its_inbox_neither_waits_for_a_late_signature_nor_skips_that_command`.
+**Test.** `test_a_swapped_gates_inbox_neither_waits_for_a_late_signature_nor_skips_that_command`.

@@ -9,4 +9,4 @@ Once a round has failed, a blank replacement waits 2 s in each further one, and 
 
 **Cost.** `revoke` lasts until the new units have refilled, and ends with 4 if that passes its timeout.
 
-**Tests.** `SeatDuringRefill.*` and `SeatHandover.SoTheyDoIfTheyFirstStartAfterAPowerCut`. Before, the key stopped 9 meshes of 9, and the power cut 4 of 21.
+**Tests.** `SeatDuringRefill.*` and `SeatHandover.TheNewUnitsGetTheSeatsIfTheyFirstStartAfterAPowerCut`. Before, the key stopped 9 meshes of 9, and the power cut 4 of 21.

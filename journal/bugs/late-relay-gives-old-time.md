@@ -26,6 +26,6 @@ It costs the ages of commands in a console's first 2.3 s in a view, until the or
 **Fix,** of the third at a voter, which the order does not wait for. While a view has a source, a voter gets its time from a hello as any relay does. One that had only a view's word gives it up when the first source comes.
 Voters then catch up no sooner than other relays. Views of the mesh's first minute are exempt: without that, every founding changes on the air, and three stories that are near their limits failed. A node that such a console or voter has named meanwhile keeps the late time.
 
-**Tests.** `TimeOffers.ANeighbourThatWasHeardBeforeALeapIsNotNamed`. `StrangerStory.AConsoleThatHearsOfItsAdmissionLateGivesNoAgeThatIsTooSmall`. `StrangerStory.NorDoesAVoterThatHearsOfItsSeatLate` and the one after it. `TimeOffers.OpenBugARecordedOfferCountsForNoneOfAMillionOtherBoots` is expected to fail.
+**Tests.** `TimeOffers.ANeighbourThatWasHeardBeforeALeapIsNotNamed`. `StrangerStory.AConsoleThatHearsOfItsAdmissionLateGivesNoAgeThatIsTooSmall`. `StrangerStory.AVoterThatHearsOfItsSeatLateGivesNoAgeThatIsTooSmall` and the one after it. `TimeOffers.OpenBugARecordedOfferCountsForNoneOfAMillionOtherBoots` is expected to fail.
 
 **Since clocks have names,** `Handshake.ARecordedEchoCountsForNoneOfAMillionOtherBoots` has replaced that test, and passes. The third way was tried again in 504 runs: 42 fresh seeds, a console or a voter, three spells with no console, and with or without relayed hellos. No age was too small, so no test can be expected to fail. That is no proof, and the manual keeps its warning.

@@ -8,4 +8,4 @@
 
 **Fix.** The peer [asks the mesh](stray-beside-late-starter-does-not-halt.md) for that hash. The first cure let the unit yield with no proof, and so let strays in.
 
-**Test.** `Either/Outpost.ItRejoinsThoughItsOnlyPeerHasStartedAtThePresent`.
+**Test.** `Either/Outpost.ACardRejoinsThoughItsOnlyPeerHasStartedAtThePresent`.

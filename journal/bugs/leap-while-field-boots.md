@@ -19,4 +19,4 @@ If most voters restarted or were replaced while a unit was being moved, what its
 
 **Not changed.** `last_leap` still shows no such leap.
 
-**Tests.** `AgeStory.AlsoIfTimeLeapsAsTheFieldBoots` and the one after it, and `ZoneLeapStory.NorIfTheLeapComesWhileTheFieldBoots`.
+**Tests.** `AgeStory.ACommandThatWaitedIsOlderThanANewUnitIfTimeLeapsAsTheFieldBoots` and the one after it, and `ZoneLeapStory.AUnitMissesNothingIfTheLeapComesWhileTheFieldBoots`.

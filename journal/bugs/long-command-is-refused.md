@@ -8,4 +8,4 @@
 
 **Cost.** A zone's command near the limit is cancelled whole after fewer than 8 exceptions.
 
-**Test.** `Zone.ItsNameAndTheSubjectCountAsTheirBytesAlone`.
+**Test.** `Zone.TheNameAndTheSubjectCountAsTheirBytesAlone`.

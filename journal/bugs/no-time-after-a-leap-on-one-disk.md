@@ -13,4 +13,4 @@ So every offer looked as if it had missed the break, and a boot refused it. The 
 
 The same leap also [expired commands](leap-on-one-disk-expires-commands.md).
 
-**Tests.** `RestartStory.ARelayCatchesUpAfterALeapThatOnlyOneDiskKnewOf`, and `AlsoIfTheFieldPassedThatLeapMinutesAgo` for the scene as it was found, in which the field now keeps its time.
+**Tests.** `RestartStory.ARelayCatchesUpAfterALeapThatOnlyOneDiskKnewOf`, and `ARelayCatchesUpIfTheFieldPassedOneDisksLeapMinutesAgo` for the scene as it was found, in which the field now keeps its time.

@@ -6,4 +6,4 @@
 
 **Fix.** It ends as every other run does, with the lists.
 
-**Test.** `test_it_does_so_too_if_its_release_fails_behind_a_queued_one`.
+**Test.** `test_sign_off_names_an_ended_command_if_its_release_fails_behind_a_queued_one`.

@@ -9,4 +9,4 @@ otherwise every command to a dead unit, or to one with no application, would cos
 
 **Cost.** Up to one flood a minute for each console that keeps naming such units.
 
-**Tests.** `ReceiptRequests.OneThatStaysOpenDelaysNoOther`, `ReceiptRequests.CommandsToADeadTargetCostOneFloodAMinute`.
+**Tests.** `ReceiptRequests.AReceiptThatStaysOpenDelaysNoOther`, `ReceiptRequests.CommandsToADeadTargetCostOneFloodAMinute`.

@@ -4,4 +4,4 @@ The tester who checked a record of requests asked for a proof on a long claim wi
 
 **Cause.** The demand counted only where the command would have had no proof at all. **Fix.** It always brings a signature, and so a second frame.
 
-**Test.** `Proofs.OneThatItsSenderDemandsHoldsEverywhereThoughItHasATarget`.
+**Test.** `Proofs.AProofThatItsSenderDemandsHoldsEverywhereThoughItHasATarget`.

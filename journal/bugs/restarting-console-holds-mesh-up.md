@@ -8,4 +8,4 @@
 
 One that is wiped each time has no strikes. So its request says that it began with an empty disk, and other nodes put off the third such boot, if each came within a minute of the last, until it has run for 30 s.
 
-**Test.** `OrderSeats.AConsoleWhoseBootsDieBeforeTheyAreAdmittedIsMadeToWait` and `SoIsOneThatIsWipedAtEveryBoot`.
+**Test.** `OrderSeats.AConsoleWhoseBootsDieBeforeTheyAreAdmittedIsMadeToWait` and `AConsoleThatIsWipedAtEveryBootIsMadeToWait`.

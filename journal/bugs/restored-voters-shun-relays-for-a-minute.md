@@ -8,4 +8,4 @@
 
 **Test.** `RestoredVoters.TheOtherRelaysWaitForNoPulseOfTheirOwnOrder`.
 
-**Left.** It still takes 70 s if a voter has been replaced since. Relays halt unless the mesh's view is the later, since no node goes back to a number that it has used: `RestoredVoters.OpenBugTheyRejoinAViewOfTheSameNumber`.
+**Left.** It still takes 70 s if a voter has been replaced since. Relays halt unless the mesh's view is the later, since no node goes back to a number that it has used: `RestoredVoters.OpenBugRelaysRejoinAViewOfTheSameNumber`.

@@ -4,4 +4,4 @@
 
 **Cause.** Of two voters, one with no history must stay silent, since its answer would hide the true one.
 
-**Open.** It was let answer while the old unit was confirming. One answer of two ends the view, though, so the ballot needed the old unit's, which seated that again or stopped the order, in 4 seeds of 4. `SeatOfTwo.OpenBugItPassesToo` is expected to fail.
+**Open.** It was let answer while the old unit was confirming. One answer of two ends the view, though, so the ballot needed the old unit's, which seated that again or stopped the order, in 4 seeds of 4. `SeatOfTwo.OpenBugTheSeatPassesToAReplacement` is expected to fail.

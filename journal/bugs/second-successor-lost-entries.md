@@ -6,4 +6,4 @@
 
 **Fix.** `install` checks the folders that it has set aside too.
 
-**Test.** `test_nor_on_one_whose_longer_log_was_set_aside_for_an_earlier_successor`.
+**Test.** `test_a_successor_is_not_installed_on_a_unit_whose_longer_log_was_set_aside_for_an_earlier_one`.

@@ -8,4 +8,4 @@
 
 **Cost.** Such a sign-off takes a second more, or 5 s while a voter is off.
 
-**Test.** `OrderSeats.EvenIfAnotherVoterHasOnlyJustDied`.
+**Test.** `OrderSeats.AConsoleKnowsThatItsVoteIsNeededIfAnotherVoterHasOnlyJustDied`.

@@ -6,4 +6,4 @@
 
 **Fix.** No checkpoint of any later view is taken if its log is shorter. It costs nothing.
 
-**Test:** `OrderHistories.NorOnceTheMeshIsOnlyOneViewBehindIt`.
+**Test:** `OrderHistories.AShorterLogIsNotAdoptedOnceTheMeshIsOnlyOneViewBehindIt`.

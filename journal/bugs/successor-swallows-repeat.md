@@ -4,4 +4,4 @@
 - **How it showed:** The repeat read "accepted; gate-3: delivered" until its time ran out, and the gate stayed open.
 - **Cause:** No target can check an inherited entry's proof, yet it is the first try.
 - **Fix:** The answer says so, and asks for a new key. A wait for confirmation ends at once, with `in_doubt`.
-- **Test:** `InheritedCommand.ItsSenderIsToldNotToWaitForItsTargets`.
+- **Test:** `InheritedCommand.AnInheritedCommandsSenderIsToldNotToWaitForItsTargets`.

@@ -6,4 +6,4 @@ A known issue of the developers' own. A node believes the tallies and commit poi
 
 **Left.** A thief can give a gate a true command that it has not passed, such as one that it missed or that the mesh voided, and withhold the "close" after it. Only signed votes would show that. Five signatures take 320 bytes, which is more than a frame, for each move of the commit point. That is another protocol, and was not begun.
 
-**Test,** expected to fail: `OrderWithAStolenRelay.OpenBugItCannotSplitTheLog`.
+**Test,** expected to fail: `OrderWithAStolenRelay.OpenBugTheThiefCannotSplitTheLog`.

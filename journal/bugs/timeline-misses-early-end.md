@@ -6,4 +6,4 @@
 
 **Fix.** A running console's logbook has the time of its export, and a later entry shows that it ends early. Every entry after a fork says whose log has it.
 
-**Tests.** `test_and_does_so_though_its_console_has_logged_nothing_since` and `test_the_timeline_marks_all_of_a_longer_history…`.
+**Tests.** `test_the_timeline_names_a_logbooks_early_end_though_its_console_has_logged_nothing_since` and `test_the_timeline_marks_all_of_a_longer_history…`.

@@ -6,4 +6,4 @@
 
 **Fix.** Each command must be accounted for by a logbook of its sender that has the entry, its receipts, and notes from before it. That also finds a replacement's logbook, which had passed for the burnt console's.
 
-**Test.** `test_the_timeline_names_a_gap_where_a_logbook_ends_early` and `test_and_where_one_begins_late`.
+**Test.** `test_the_timeline_names_a_gap_where_a_logbook_ends_early` and `test_the_timeline_names_a_gap_where_a_logbook_begins_late`.

@@ -20,4 +20,4 @@ Moving the folder aside gives those entries up, so there is no option for it. Th
 
 At first it compared only lengths, so the other side of a fork passed if it was no longer, as the tester of the tools' fixes showed. It now also looks for the unit's last shared entry, by hash, in the successor's log. That costs one reading of the file on each unit.
 
-**Tests.** `test_a_successor_is_not_installed_unasked_on_a_unit_with_a_longer_log`, `test_nor_on_one_with_a_shorter_log_of_another_history`.
+**Tests.** `test_a_successor_is_not_installed_unasked_on_a_unit_with_a_longer_log`, `test_a_successor_is_not_installed_unasked_on_a_unit_with_a_shorter_log_of_another_history`.

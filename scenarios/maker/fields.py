@@ -5,6 +5,7 @@ import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, replace
+from functools import cached_property
 from random import Random
 
 Point = tuple[float, float]
@@ -43,8 +44,21 @@ class Field:
     def relay_ids(self) -> range:
         return self.ids[self.consoles:]
 
+    def square_of(self, place: Point) -> tuple[int, int]:
+        return math.floor(place[0] / self.range_m), math.floor(place[1] / self.range_m)
+
+    @cached_property
+    def relays_by_square(self) -> dict[tuple[int, int], list[int]]:
+        squares = defaultdict(list)
+        for relay in self.relays:
+            squares[self.square_of(self.places[relay])].append(relay)
+        return squares
+
     def relays_near(self, place: Point) -> list[int]:
-        return [i for i in self.relays if math.dist(place, self.places[i]) <= self.range_m]
+        x, y = self.square_of(place)
+        around = itertools.product((x - 1, x, x + 1), (y - 1, y, y + 1))
+        return sorted(i for square in around for i in self.relays_by_square.get(square, ())
+                      if math.dist(place, self.places[i]) <= self.range_m)
 
     def nearest_relay_ids(self, place: Point, count: int) -> list[int]:
         """Nearest first."""

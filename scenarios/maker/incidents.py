@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable
+from dataclasses import dataclass
 from functools import partial
 from random import Random
 
@@ -9,10 +10,7 @@ from maker import fields
 from maker.fields import AREA_PER_NODE_M2, CONSOLES, Field, Point, Waypoint
 from maker.recipe import DISC, SINR, Command, Recipe, Recipes, fault
 
-COUNT = 40
-PHASES = 4
 PHASE_S = 45
-DURATION_S = PHASES * PHASE_S + 60
 PEAK_RATE = 30
 ADDRESS_BYTES = 4  # a command with a target is this much shorter
 RADIOS = {"disc": DISC, "bursty": 'model = "disc"\nloss = [0.1, 0.4]\nburst_ms = 300', "sinr": SINR, "hilltop": DISC}
@@ -21,6 +19,20 @@ SIZES: dict[str, Callable[[Random], int]] = {
     "short": lambda rng: rng.randint(10, 60),
     "mixed": lambda rng: rng.randint(400, 1024) if rng.random() < 0.03 else rng.randint(20, 220),
 }
+
+
+@dataclass(frozen=True)
+class Form:
+    name: str
+    count: int
+    nodes: tuple[int, ...]
+    phases: int
+    faults_s: tuple[int, int]  # the earliest and the latest start
+    duration_s: int
+
+
+FULL = Form("incident", 40, (250, 600, 600, 600, 600, 1000), 4, (50, 110), 240)
+SHORT = Form("short", 16, (250,), 2, (25, 55), 135)  # for tuning
 
 
 def around_a_lake(rng: Random, count: int) -> list[Point]:
@@ -55,16 +67,16 @@ def draw_field(rng: Random, shape: str, count: int, neighbours: int, at_post: in
     return Field(places, range_m)
 
 
-def draw_drives(rng: Random, field: Field) -> list[Waypoint]:
+def draw_drives(rng: Random, form: Form, field: Field) -> list[Waypoint]:
     """Consoles at a post stay there."""
     consoles = field.places[:CONSOLES]
-    return [(time, node, goal) for time, node, goal in fields.drives(rng, field, DURATION_S)
+    return [(time, node, goal) for time, node, goal in fields.drives(rng, field, form.duration_s)
             if sum(math.dist(consoles[node - 1], place) < 200 for place in consoles) <= 3]
 
 
-def draw_load(rng: Random, field: Field, sizes: str, rate_max: float, peak: bool) -> list[Command]:
+def draw_load(rng: Random, form: Form, field: Field, sizes: str, rate_max: float, peak: bool) -> list[Command]:
     """Phases of unrelated rates, in which an operator often sends a few commands in a row. Half name a target."""
-    phases = [(PHASE_S * i, PHASE_S, math.exp(rng.uniform(0, math.log(rate_max)))) for i in range(PHASES)]
+    phases = [(PHASE_S * i, PHASE_S, math.exp(rng.uniform(0, math.log(rate_max)))) for i in range(form.phases)]
     if peak:
         start, _, rate = rng.choice(phases)
         phases.append((start + 15, 10, PEAK_RATE - rate))
@@ -81,8 +93,8 @@ def draw_load(rng: Random, field: Field, sizes: str, rate_max: float, peak: bool
     return load
 
 
-def draw_faults(rng: Random, field: Field, trouble: str) -> str:
-    at_s, count = rng.randint(50, 110), len(field.places)
+def draw_faults(rng: Random, form: Form, field: Field, trouble: str) -> str:
+    at_s, count = rng.randint(*form.faults_s), len(field.places)
     around = field.nearest_relay_ids(rng.choice(field.places), count)
     match trouble:
         case "consoles":
@@ -100,11 +112,11 @@ def draw_faults(rng: Random, field: Field, trouble: str) -> str:
     return ""
 
 
-def incident(seed: int, number: int) -> Recipe:
+def incident(form: Form, seed: int, number: int) -> Recipe:
     """The order of the draws is fixed: another would change every incident."""
     rng = Random(f"{seed} {number}")
     shape = rng.choice(list(SHAPES))
-    count = rng.choice((250, 600, 600, 600, 600, 1000))
+    count = rng.choice(form.nodes)
     neighbours = rng.choice((11, 12, 12, 13, 16, 20))
     at_post = rng.choice((0, 0, 5, 5, 12))
     radio = rng.choice(("disc", "disc", "disc", "bursty", "bursty", "sinr", "hilltop"))
@@ -113,20 +125,20 @@ def incident(seed: int, number: int) -> Recipe:
     trouble = rng.choice(("calm",) * 5 + ("consoles", "cut", "burn", "restart", "blackout"))
 
     field = fields.connected(lambda: draw_field(rng, shape, count, neighbours, at_post))
-    moves = draw_drives(rng, field)
+    moves = draw_drives(rng, form, field)
     if radio == "hilltop" or trouble in ("cut", "burn", "restart"):
         moves = []  # listed links cannot move, and a driver could be stranded unnoticed
-    load = draw_load(rng, field, sizes, 8 if radio == "sinr" else 15, peak)
+    load = draw_load(rng, form, field, sizes, 8 if radio == "sinr" else 15, peak)
     run_seed = rng.randrange(2**31)
-    faults = draw_faults(rng, field, trouble)
+    faults = draw_faults(rng, form, field, trouble)
     links = None
     if radio == "hilltop":
         links = field.links({relay: rng.uniform(2, 4) for relay in rng.sample(field.relay_ids, 3)})
     drawn = {"field": f"{shape}{count}", "neighbours": f"deg{neighbours}", "at_post": f"post{at_post}", "radio": radio,
              "load": sizes + "-peak" * peak, "trouble": trouble}
-    return Recipe(field, [], RADIOS[radio], links, bursts=load, moves=moves, faults=faults, tail_s=DURATION_S,
+    return Recipe(field, [], RADIOS[radio], links, bursts=load, moves=moves, faults=faults, tail_s=form.duration_s,
                   run_seed=run_seed, drawn=drawn)
 
 
-def recipes(seed: int) -> Recipes:
-    return {f"incident-{number:02}": partial(incident, seed, number) for number in range(1, COUNT + 1)}
+def recipes(form: Form, seed: int) -> Recipes:
+    return {f"{form.name}-{number:02}": partial(incident, form, seed, number) for number in range(1, form.count + 1)}

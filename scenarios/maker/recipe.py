@@ -2,7 +2,7 @@
 
 import json
 import math
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from random import Random
@@ -22,7 +22,7 @@ class Command(NamedTuple):
     time: float
     console: int
     size: int = COMMAND_BYTES
-    target: int | None = None
+    target: int | str | None = None
 
 
 @dataclass(frozen=True)
@@ -34,6 +34,9 @@ class Recipe:
     senders: int | None = None  # only the first so many consoles send
     sizes: Sequence[int] = (COMMAND_BYTES,)
     targeted: bool = False  # each of the steps' commands names a relay
+    zones: Mapping[str, Sequence[int]] | None = None  # each one's members
+    addressed: Sequence[str] = ()  # each of the steps' commands goes to one of these zones
+    act_s: tuple[float, float] | None = None  # the least and most that a target takes to act
     urgent_every: int | None = None
     bursts: Sequence[Command] = ()  # on top of the steps
     moves: list[Waypoint] | None = None  # in place of the usual drives
@@ -58,11 +61,13 @@ def commands(rng: Random, recipe: Recipe) -> list[Command]:
     field = recipe.field
     ids = range(1, (recipe.senders or field.consoles) + 1)
     shares = [1 / k for k in ids]
+    targets: list[int | str] = [f"zone:{zone}" for zone in recipe.addressed]
+    targets += field.relay_ids if recipe.targeted else []
     arrivals, start = [], 0.0
     for seconds, rate in recipe.steps:
         time = start + rng.expovariate(rate) if rate else math.inf
         while time < start + seconds:
-            target = rng.choice(field.relay_ids) if recipe.targeted else None
+            target = rng.choice(targets) if targets else None
             arrivals.append(Command(time, rng.choices(ids, shares)[0], target=target))
             time += rng.expovariate(rate)
         start += seconds
@@ -87,6 +92,7 @@ def write(folder: Path, seed: int, recipe: Recipe) -> None:
     duration_s = sum(seconds for seconds, _ in recipe.steps) + recipe.tail_s
     moves = drives(rng, field, duration_s) if recipe.moves is None and not links else recipe.moves or []
     radio = 'links = "links.csv"' if links else f"{recipe.radio}\nrange_m = {field.range_m}"
+    acting = f"act_s = {list(recipe.act_s)}\n" if recipe.act_s else ""
     files = {
         "nodes.csv": ["id,role,x_m,y_m", *(f"{i + 1},{'relay' if i in field.relays else 'console'},{x:.1f},{y:.1f}"
                                            for i, (x, y) in enumerate(field.places))],
@@ -97,11 +103,14 @@ def write(folder: Path, seed: int, recipe: Recipe) -> None:
             f"warmup_s = {recipe.warmup_s}\nduration_s = {duration_s}\n",
             f"[radio]\n{radio}\n",
             '[field]\nnodes = "nodes.csv"\nmoves = "moves.csv"\n',
-            f'[load]\ncommands = "commands.csv"\n{recipe.faults}',
+            f'[load]\ncommands = "commands.csv"\n{acting}{recipe.faults}',
         ],
         "about.json": [json.dumps({"hops": hops_wide(field, links), "disturbed_s": recipe.disturbed_s,
                                    "drawn": recipe.drawn})],
     }
+    if recipe.zones:
+        column = ["zones", *(";".join(zone for zone, ids in recipe.zones.items() if node in ids) for node in field.ids)]
+        files["nodes.csv"] = [",".join(row) for row in zip(files["nodes.csv"], column)]
     if links:
         files["links.csv"] = ["from,to,loss", *(f"{a},{b},{loss}" for (a, b), loss in sorted(links.items()))]
     folder.mkdir(parents=True, exist_ok=True)

@@ -9,6 +9,10 @@ void add_install_command(Command program);
 void add_radio_test_command(Command program);
 void add_node_command(Command program);
 void add_send_command(Command program);
+void add_run_command(Command program);
+void add_sector_command(Command program);
+void add_warn_command(Command program);  // in send.cpp
+void add_test_command(Command program);  // in run.cpp
 void add_status_command(Command program);
 void add_nodes_command(Command program);
 void add_log_command(Command program);
@@ -23,6 +27,10 @@ inline void add_unit_commands(Command program) {
     add_radio_test_command(program);
     add_node_command(program);
     add_send_command(program);
+    add_run_command(program);
+    add_sector_command(program);
+    add_warn_command(program);
+    add_test_command(program);
     add_status_command(program);
     add_nodes_command(program);
     add_log_command(program);

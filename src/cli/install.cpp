@@ -6,12 +6,12 @@
 #include "bundle/handover.h"
 #include "bundle/installation.h"
 #include "bundle/installation_nonce.h"
+#include "bundle/passed_events.h"
 #include "cli/commands.h"
 #include "cli/operate/log_file.h"
 #include "cli/operate/stopped_node.h"
 #include "core/base/names.h"
 #include "core/base/require.h"
-#include "core/service/event/saved_events.h"
 #include "core/service/read/transfer.h"
 #include "field/provision.h"
 
@@ -117,61 +117,6 @@ void require_none_lost_elsewhere(const InstallOptions& options, const std::files
     }
 }
 
-struct WaitingEvents {
-    WriteBatch records;
-    std::vector<std::string> texts;
-    bool keeps_id = true;
-};
-
-// Those in folders of the mesh before. They stay there too, since the successor may be made again.
-WaitingEvents events_waiting_in(const std::vector<std::filesystem::path>& folders, const Bundle& next) {
-    WaitingEvents events;
-    for (const std::filesystem::path& former : folders) {
-        const std::optional<Seal> seal = next.predecessor ? read_seal_copy(former) : std::nullopt;
-        if (!seal || seal->mesh != next.predecessor) {
-            continue;
-        }
-        const Records records = Store{former, seal->mesh, seal->node}.recover().records;
-        WriteQueue never_saved;
-        const SavedEvents waiting{own_events_prefix, records, never_saved, {}};
-        for (const auto& [number, item] : waiting.items()) {
-            const std::string key = own_events_prefix + std::to_string(number);
-            events.records.records[key] = records.at(key);
-            events.texts.push_back(in_quotes(item.event.text));
-            events.keeps_id = events.keeps_id && seal->node == next.config.id;
-        }
-    }
-    return events;
-}
-
-void pass_on(const WaitingEvents& events, const InstallOptions& options,
-             const std::optional<std::filesystem::path>& data, Output& output) {
-    if (events.texts.empty()) {
-        return;
-    }
-    const bool is_carried = data && events.keeps_id;
-    if (is_carried) {
-        StoppedNode folder{options.folder, *data};
-        folder.install();
-        folder.store.write(events.records);
-    }
-    output.note(fmt::format("No console is known to have these events of this unit: {}. {}",
-                            fmt::join(events.texts, ", "),
-                            is_carried ? "It will send them in the successor."
-                                       : "IT CANNOT SEND THEM from another folder or id: post them again."));
-}
-
-// An earlier successor's folder, which would take them along when it is moved aside.
-std::optional<std::filesystem::path> make_way_for_events(const std::filesystem::path& data,
-                                                         const Bundle& next) {
-    const std::optional<Seal> seal = next.predecessor ? read_seal_copy(data) : std::nullopt;
-    if (!seal || seal->mesh == next.config.mesh ||
-        events_waiting_in(kept_data_folders(data), next).texts.empty()) {
-        return std::nullopt;
-    }
-    return keep_other_data(data, {.id = seal->node, .mesh = seal->mesh});
-}
-
 ExitCode run_install(const InstallOptions& options, Output& output) {
     require_whole_bundle(options.source);
     const auto data = weakly_canonical((absolute(options.folder) / ".." / "data").lexically_normal());
@@ -184,8 +129,7 @@ ExitCode run_install(const InstallOptions& options, Output& output) {
         }
     }
     const std::filesystem::path last_data = last_data_folder(options.folder).value_or(data);
-    const auto kept_data = predecessor ? keep_other_data(data, *predecessor)
-                                       : make_way_for_events(data, read_bundle(options.source));
+    const auto kept_data = predecessor ? keep_other_data(data, *predecessor) : std::nullopt;
     const std::optional<std::filesystem::path> kept = keep_other_bundle(options.source, options.folder);
     if (kept) {
         const NodeConfig before = read_bundle_config(*kept).config;
@@ -196,16 +140,18 @@ ExitCode run_install(const InstallOptions& options, Output& output) {
             printable(kept->string())));
     }
     if (kept_data) {
-        output.note(fmt::format("{}Its old data folder is now {}",
-                                predecessor ? "The successor has all of this unit's entries. " : "",
+        output.note(fmt::format("The successor has all of this unit's entries. Its old data folder is now {}",
                                 printable(kept_data->string())));
     }
     const Bundle bundle = install_bundle(options.source, options.folder);
-    if (bundle.predecessor && !read_seal_copy(data)) {
-        pass_on(events_waiting_in(kept_data_folders(data), bundle), options, data, output);
-    }
-    if (kept) {
-        pass_on(events_waiting_in({last_data}, bundle), options, std::nullopt, output);
+    std::vector<std::filesystem::path> folders = kept_data_folders(data);
+    folders.push_back(last_data);
+    if (std::vector<std::string> texts = pass_events(folders, options.folder, bundle, !kept);
+        !texts.empty()) {
+        std::ranges::transform(texts, texts.begin(), in_quotes);
+        output.note(fmt::format(
+            "No console is known to have these events of this unit: {}. It will send them in the successor.",
+            fmt::join(texts, ", ")));
     }
     if (const Bundle offered = read_bundle(options.source);
         offered.api_token != bundle.api_token || offered.read_token != bundle.read_token) {

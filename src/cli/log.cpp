@@ -19,12 +19,14 @@ struct ShowOptions {
     LogRange range;
     std::optional<std::string> after;
     std::string format = "text";
+    bool is_all = false;
 };
 
 struct ExportOptions {
     NodeTarget node;
     LogRange range;
     std::filesystem::path file;
+    bool is_all = false;
 };
 
 struct ImportOptions {
@@ -69,6 +71,7 @@ void add_show(Command& command) {
         .value_name("CURSOR")
         .excludes(from)
         .excludes(mesh);
+    command.flag("--all", options.is_all, "Begin with earlier incidents");
     add_stale_flag(command, options.range);
     command.option("--format", options.format, "--json means jsonl").one_of({"text", "csv", "jsonl"});
     options.node.add_options_for_stopped_too(command);
@@ -76,6 +79,7 @@ void add_show(Command& command) {
         if (options.after) {
             begin_after(options.range, *options.after);
         }
+        options.range.of_this_incident = !options.is_all;
         options.range.with_record = options.format == "csv";
         if (options.range.with_record) {
             await_node(options.node, options.range, output);
@@ -100,6 +104,7 @@ void add_export(Command command) {
         .option("FILE", options.file,
                 "Ends in .csv, .geojson, .logbook for a timeline, or .jsonl, which can be imported")
         .required();
+    command.flag("--all", options.is_all, "Put earlier incidents in a table or a map too");
     add_stale_flag(command, options.range);
     options.node.add_options_for_stopped_too(command);
     command.on_run([&options](Output& output) {
@@ -107,6 +112,7 @@ void add_export(Command command) {
             await_node(options.node, options.range, output);
         }
         options.range.ends_at_damage = true;
+        options.range.of_this_incident = !options.is_all;
         LogExport file{options.file, output, read_directory(options.node), read_past_zones(options.node)};
         const LogExtent log = file.add_all(options.node, options.range);
         const std::uint64_t count = file.finish();
@@ -114,16 +120,18 @@ void add_export(Command command) {
             output.note("A relay keeps no times of day and no receipts. For those, export at a console.");
         }
         // A folder that has lost all looks like that of a mesh with no command yet.
-        const bool is_unsure = log.is_lagging() || log.is_salvaged || (count == 0 && !log.is_caught_up);
-        const bool lacks_end = is_unsure || log.known >= log.first + count;
-        const bool complete = log.first == 1 && !lacks_end;
+        const LogIndex first = std::max(log.first, log.skipped + 1);
+        const bool is_unsure =
+            log.is_lagging() || log.is_salvaged || (count + log.skipped == 0 && !log.is_caught_up);
+        const bool lacks_end = is_unsure || log.known >= first + count;
+        const bool complete = first == log.skipped + 1 && !lacks_end;
         const char* const doubt = is_unsure ? ". The mesh may have more: export at another node."
                                             : ". They are only a part of the log.";
         output.result({{"entries", count},
                        {"file", options.file},
                        {"complete", complete},
-                       {"first_index", log.first},
-                       {"newest_index", std::max(log.known, log.first + count - 1)}},
+                       {"first_index", first},
+                       {"newest_index", std::max(log.known, first + count - 1)}},
                       fmt::format("Wrote {} entries to {}{}", count, printable(options.file.string()),
                                   complete ? "" : doubt));
         return lacks_end ? ExitCode::undecided : ExitCode::ok;
@@ -198,7 +206,7 @@ void add_log_command(Command program) {
                             "emberline log --data data/7 --follow\nemberline log --to gate-7 --tail 5"});
     add_show(command);
     add_export(command.subcommand(
-        {"export", "Write a node's whole log to a file.", "emberline log export log.jsonl --data data/7"}));
+        {"export", "Write a node's log to a file.", "emberline log export log.jsonl --data data/7"}));
     add_import(command.subcommand(
         {"import", "Give a stopped node a copy of the log, so that it need not fetch it by radio.",
          "emberline log import log.jsonl --bundle bundles/8 --data data/8"}));

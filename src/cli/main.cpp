@@ -13,8 +13,8 @@ namespace {
 
 using namespace std::string_view_literals;
 
-constexpr std::array tools{"plan"sv,  "provision"sv, "revoke"sv,  "go-on"sv, "successor"sv, "sim"sv,
-                           "swarm"sv, "medium"sv,    "cluster"sv, "check"sv, "report"sv};
+constexpr std::array tools{"plan"sv, "provision"sv, "revoke"sv, "new-incident"sv, "go-on"sv, "successor"sv,
+                           "sim"sv,  "swarm"sv,     "medium"sv, "cluster"sv,      "check"sv, "report"sv};
 
 // Returns only if the tools are not installed.
 void become_whole_program(char** argv) {

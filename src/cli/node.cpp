@@ -62,6 +62,9 @@ void add_node_command(Command program) {
     auto& options = command.state<DaemonOptions>();
     command.option("--bundle", options.bundle, "This node's folder from `emberline provision`").required();
     command.option("--data", options.data, "Where it keeps its log; made if missing").required();
+    command.option("--plans", options.plans, "At a console: the table of plans for `emberline run`");
+    command.option("--power-supply", options.power_supply,
+                   "Where it reads its battery. If left out: /sys/class/power_supply, with a real radio");
     add_radio_options(command, options);
     add_link_options(command, options.links);
     command

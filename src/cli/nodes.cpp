@@ -13,7 +13,7 @@ namespace emberline {
 namespace {
 
 using nlohmann::json;
-using Row = std::array<std::string, 6>;
+using Row = std::array<std::string, 7>;
 
 struct NodesOptions {
     NodeTarget node;
@@ -24,12 +24,16 @@ struct NodesOptions {
 };
 
 Row row_of(const json& unit) {
-    return {unit.at("node").dump(), text_in(unit.at("name")), heard_words(unit),
-            battery_words(unit),    state_words(unit),        command_words(unit)};
+    // The column before it says so already.
+    const bool is_heard = unit.at("heard") == true;
+    return {unit.at("node").dump(), text_in(unit.at("name")),
+            heard_words(unit),      is_heard ? condition_words(unit, true) : "",
+            battery_words(unit),    state_words(unit),
+            command_words(unit)};
 }
 
 std::string table_of(const std::vector<json>& units) {
-    std::vector<Row> rows{{"NODE", "NAME", "HEARD", "BATTERY", "STATE", "LAST COMMAND"}};
+    std::vector<Row> rows{{"NODE", "NAME", "HEARD", "CONDITION", "BATTERY", "STATE", "LAST COMMAND"}};
     std::ranges::transform(units, std::back_inserter(rows), row_of);
     std::array<std::size_t, std::tuple_size_v<Row>> widths{};
     for (const Row& row : rows) {
@@ -63,10 +67,13 @@ ExitCode show_nodes(const NodesOptions& options, Output& output) {
     };
     const auto silent = count_of(false);
     const auto unknown = count_of(nullptr);
-    output.result({{"nodes", units}}, fmt::format("{}{}: {} heard, {} silent{}.", table_of(units),
-                                                  counted(units.size(), "unit"), count_of(true), silent,
-                                                  unknown > 0 ? fmt::format(", {} unknown", unknown) : ""));
-    if (silent > 0) {
+    const auto troubled = std::ranges::count_if(units, is_in_trouble) - silent;
+    output.result(
+        {{"nodes", units}},
+        fmt::format("{}{}: {} heard, {} silent{}.{}", table_of(units), counted(units.size(), "unit"),
+                    count_of(true), silent, unknown > 0 ? fmt::format(", {} unknown", unknown) : "",
+                    troubled > 0 ? fmt::format(" {} in trouble.", troubled) : ""));
+    if (silent + troubled > 0) {
         return ExitCode::negative;
     }
     return unknown > 0 ? ExitCode::undecided : ExitCode::ok;
@@ -75,11 +82,11 @@ ExitCode show_nodes(const NodesOptions& options, Output& output) {
 }  // namespace
 
 void add_nodes_command(Command program) {
-    Command command = program.subcommand(
-        {"nodes",
-         "Show which units answer, their states and their last commands. Exits with 1 if any is silent.",
-         "emberline nodes\n"
-         "emberline nodes zone:north"});
+    Command command = program.subcommand({"nodes",
+                                          "Show which units answer, their states and their last commands. "
+                                          "Exits with 1 if any is silent or in trouble.",
+                                          "emberline nodes\n"
+                                          "emberline nodes zone:north"});
     auto& options = command.state<NodesOptions>();
     command.option("TARGET", options.target, "Only this unit, by id or name, or zone:NAME");
     command.flag("--no-wait", options.no_wait, "Show what the console knows now, while it asks");

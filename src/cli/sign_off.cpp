@@ -5,15 +5,18 @@
 #include <thread>
 
 #include "cli/commands.h"
+#include "cli/operate/command_answer.h"
 #include "cli/operate/shift_change.h"
 #include "daemon/api/command_goal.h"
+#include "daemon/crew/sectors.h"
+#include "daemon/http/url.h"
 
 namespace emberline {
 namespace {
 
 constexpr std::chrono::milliseconds poll_interval{200};
 constexpr std::size_t listed_max = 20;
-constexpr const char* holding_words = "Not signed off. Add --pass-to, --release or --keep.";
+constexpr const char* holding_words = "Not signed off. Hand its sectors over, or add --release or --keep.";
 
 struct SignOffOptions {
     NodeTarget node;
@@ -61,12 +64,12 @@ bool is_given_up(const nlohmann::json& command) {
     return !is_open(command) && (command.at("state") != "accepted" || command.at("verdict") == "overridden");
 }
 
-// Whether the console's log has gained a take of its own after that index. It waits for those on their way.
+// Whether the console's log has gained a sector's step of its own after that index. It waits for those on
+// their way.
 bool has_taken_since(const NodeTarget& node, LogIndex known) {
     bool has_taken = false;
     for (const nlohmann::json& command : commands_at(node)) {
-        if (command.at("state") == "accepted" && command.value("text", "") == "take" &&
-            !command.at("subject").is_null() &&
+        if (command.at("state") == "accepted" && command.at("subject") == sector_subject &&
             (command.at("index").is_null() || command.at("index") > known)) {
             const std::string target =
                 fmt::format("/v1/commands/{}?wait=delivered", command.at("ticket").dump());
@@ -79,7 +82,8 @@ bool has_taken_since(const NodeTarget& node, LogIndex known) {
 }
 
 bool has_failed_somewhere(const nlohmann::json& command) {
-    return std::ranges::any_of(command.at("receipts"),
+    return !command.at("superseded_at").empty() ||
+           std::ranges::any_of(command.at("receipts"),
                                [](const nlohmann::json& receipt) { return receipt.at("state") == "failed"; });
 }
 
@@ -100,58 +104,66 @@ std::string list_of(std::string_view title, const nlohmann::json& commands) {
     return words;
 }
 
-// The subjects that the console held, by what became of them.
-struct Subjects {
+// The sectors that the console held, by what became of them.
+struct HeldSectors {
     std::vector<std::string> held;
-    std::vector<std::string> handed_over;
+    std::vector<std::string> released;
     std::string doubt;  // why it cannot tell which it holds
     LogIndex known_through = 0;
 
-    [[nodiscard]] std::string words(bool has_heir) const {
+    [[nodiscard]] std::string words() const {
         const auto line = [](std::string_view title, const std::vector<std::string>& names) {
-            return names.empty()
-                       ? ""
-                       : fmt::format("\n{}: {}", title, printable(fmt::to_string(fmt::join(names, ", "))));
+            return names.empty() ? "" : fmt::format("\n{}: {}", title, fmt::join(names, ", "));
         };
-        return line(has_heir ? "Subjects that the other console now holds" : "Subjects released",
-                    handed_over) +
-               line("Subjects that it still holds, so that no other console can take them", held) +
-               (doubt.empty() ? "" : "\nIt cannot tell which subjects it holds: " + printable(doubt));
+        return line("Sectors released", released) +
+               line("Sectors that it still holds, so that no other console can take them", held) +
+               (doubt.empty() ? "" : "\nIt cannot tell which sectors it holds: " + printable(doubt));
     }
 };
 
-// It signs the console on again for any that it hands over.
-void settle_subjects(const SignOffOptions& options, const ShiftChange& change, Subjects& subjects) {
-    subjects = {.handed_over = std::move(subjects.handed_over),
-                .known_through = options.node.ask("GET", "/v1/status").at("delivered")};
-    std::vector<nlohmann::json> held;
+class ReleaseFailure : public CommandFailure {
+public:
+    using CommandFailure::CommandFailure;
+};
+
+// It signs the console on again for any that it releases.
+void settle_sectors(const SignOffOptions& options, HeldSectors& sectors) {
+    const nlohmann::json status = options.node.ask("GET", "/v1/status");
+    sectors = {.released = std::move(sectors.released), .known_through = status.at("delivered")};
     try {
-        held = options.node.ask_lines("/v1/held/subjects", patience_max);
-    } catch (const CommandFailure& failure) {
-        subjects.doubt = failure.what();
-    }
-    const bool hands_over = !options.keeps && (options.releases || options.heir);
-    if (hands_over && !held.empty()) {
-        std::ignore = options.node.ask("POST", "/v1/sign-on");
-    }
-    for (const nlohmann::json& subject : held) {
-        if (hands_over) {
-            change.hand_over(subject);
+        for (const nlohmann::json& sector : options.node.ask_lines("/v1/sectors", patience_max)) {
+            if (sector.at("holder") == status.at("node")) {
+                sectors.held.push_back(sector.at("sector"));
+            }
         }
-        (hands_over ? subjects.handed_over : subjects.held).push_back(subject.at("subject"));
+    } catch (const CommandFailure& failure) {
+        sectors.doubt = failure.what();
+    }
+    for (const std::string& sector :
+         options.releases ? std::exchange(sectors.held, {}) : std::vector<std::string>{}) {
+        try {
+            std::ignore = options.node.ask("POST", "/v1/sign-on");
+            std::ignore = ask_for_job(options.node, "/v1/sectors?step=release&sector=" + url_encoded(sector),
+                                      options.timeout, token_for_now(), "It may yet become free.");
+        } catch (const CommandFailure& failure) {
+            throw ReleaseFailure(
+                failure.code(),
+                fmt::format("Not signed off: {} is not known to be released: {}", sector, failure.what()));
+        }
+        sectors.released.push_back(sector);
     }
 }
 
-// A console that could not tell its subjects at first may have caught up since, and one whose take was queued
+// A console that could not tell its sectors at first may have caught up since, and one whose take was queued
 // holds more. True if it has to sign off anew.
-bool review_subjects(const SignOffOptions& options, const ShiftChange& change, Subjects& subjects) {
-    const std::size_t handed_over = subjects.handed_over.size();
-    const bool is_in_doubt = !subjects.doubt.empty();
+bool review_sectors(const SignOffOptions& options, HeldSectors& sectors) {
+    const std::size_t released = sectors.released.size();
+    const bool is_in_doubt = !sectors.doubt.empty();
     if (!(is_in_doubt && options.keeps) &&
-        (has_taken_since(options.node, subjects.known_through) || is_in_doubt)) {
-        settle_subjects(options, change, subjects);
+        (has_taken_since(options.node, sectors.known_through) || is_in_doubt)) {
+        settle_sectors(options, sectors);
     }
-    return subjects.handed_over.size() > handed_over;
+    return sectors.released.size() > released;
 }
 
 // Once the console is off, nobody can ask it about these.
@@ -186,10 +198,11 @@ std::string add_loose_ends(const NodeTarget& node, const std::set<Ticket>& at_st
     }
     return list_of("Commands passed on", passed) + list_of("Commands given up meanwhile", given_up) +
            list_of("Commands that are not accepted yet, and may never be", open) +
-           list_of(std::ranges::all_of(awaited, awaits_a_receipt)
-                       ? "Commands that still await a target's report"
-                       : "Commands that failed meanwhile, or still await a target's report",
-                   awaited);
+           list_of(
+               std::ranges::all_of(awaited, awaits_a_receipt)
+                   ? "Commands that still await a target's report"
+                   : "Commands that failed or were superseded meanwhile, or still await a target's report",
+               awaited);
 }
 
 std::optional<NodeTarget> heir_of(const SignOffOptions& options) {
@@ -220,10 +233,10 @@ public:
     ExitCode run() {
         try {
             return depart();
-        } catch (const HandOverFailure& failure) {
+        } catch (const ReleaseFailure& failure) {
             status_ = options_.node.ask("GET", "/v1/status");
             status_["error"] = failure.what();
-            subjects_.doubt = "a hand-over has failed";
+            sectors_.doubt = "a release has failed";
             return finish(failure.code(), printable(failure.what()));
         }
     }
@@ -231,8 +244,8 @@ public:
 private:
     ExitCode depart() {
         change_.pass_commands();  // they may expire while a release waits
-        settle_subjects(options_, change_, subjects_);
-        if (!subjects_.held.empty() && !options_.keeps) {
+        settle_sectors(options_, sectors_);
+        if (!sectors_.held.empty() && !options_.keeps) {
             status_ = options_.node.ask("GET", "/v1/status");
             return finish(ExitCode::negative, holding_words);
         }
@@ -262,17 +275,17 @@ private:
         if (!is_over && !(change_.is_complete() && status_.at("cut_off") == true)) {
             return std::nullopt;
         }
-        if (review_subjects(options_, change_, subjects_)) {
+        if (review_sectors(options_, sectors_)) {
             at_stake_.merge(tickets_at_stake(options_.node, status_));
             status_ = options_.node.ask("POST", "/v1/sign-off");
             return std::nullopt;
         }
-        if (!options_.keeps && (!subjects_.doubt.empty() || !subjects_.held.empty())) {
+        if (!options_.keeps && (!sectors_.doubt.empty() || !sectors_.held.empty())) {
             status_["signing_off"] = options_.node.ask("POST", "/v1/sign-on").at("signing_off");
             return finish(ExitCode::negative,
-                          subjects_.doubt.empty()
+                          sectors_.doubt.empty()
                               ? holding_words
-                              : "Not signed off, since it may hold a subject. Try again, or add --keep.");
+                              : "Not signed off, since it may hold a sector. Try again, or add --keep.");
         }
         if (!is_over) {
             return finish(
@@ -284,11 +297,10 @@ private:
     }
 
     ExitCode finish(ExitCode code, const std::string& words) {
-        status_["subjects_held"] =
-            subjects_.doubt.empty() ? nlohmann::json(subjects_.held) : nlohmann::json{};
-        status_["subjects_handed_over"] = subjects_.handed_over;
+        status_["sectors_held"] = sectors_.doubt.empty() ? nlohmann::json(sectors_.held) : nlohmann::json{};
+        status_["sectors_released"] = sectors_.released;
         const std::string commands = add_loose_ends(options_.node, at_stake_, change_, status_);
-        output_.result(status_, words + subjects_.words(heir_.has_value()) + commands);
+        output_.result(status_, words + sectors_.words() + commands);
         const auto is_passed = [&](const nlohmann::json& ticket) { return change_.is_passed(ticket); };
         const bool sent_all = std::ranges::all_of(status_.at("dropped_in_sign_off"), is_passed) &&
                               status_.at("not_accepted_yet").empty();
@@ -301,9 +313,9 @@ private:
     std::chrono::duration<double> timeout_{options_.timeout.seconds(slowdown_in(status_))};
     ShiftChange::Clock::time_point began_ = ShiftChange::Clock::now();
     std::optional<NodeTarget> heir_ = heir_of(options_);
-    ShiftChange change_{options_.node, heir_ ? &*heir_ : nullptr, timeout_};
+    ShiftChange change_{options_.node, heir_ ? &*heir_ : nullptr};
     std::set<Ticket> at_stake_ = tickets_at_stake(options_.node, status_);
-    Subjects subjects_;
+    HeldSectors sectors_;
 };
 
 ExitCode sign_off(const SignOffOptions& options, Output& output) {
@@ -328,13 +340,11 @@ void add_sign_off_command(Command program) {
          "emberline sign-off --data data/3\n"
          "emberline sign-off --pass-to https://truck-2:7600 --pass-token-file truck-2/api-token"});
     auto& options = command.state<SignOffOptions>();
-    const Option heir =
-        command.option("--pass-to", options.heir, "Give its subjects and its open commands to this console")
-            .value_name("URL|FOLDER");
+    const Option heir = command.option("--pass-to", options.heir, "Give its open commands to this console")
+                            .value_name("URL|FOLDER");
     command.option("--pass-token-file", options.heir_token_file, "With a URL: that console's api-token")
         .needs(heir);
-    const Option release =
-        command.flag("--release", options.releases, "Release the subjects that it holds").excludes(heir);
+    const Option release = command.flag("--release", options.releases, "Release the sectors that it holds");
     command.flag("--keep", options.keeps, "Keep them, so that no other console can take them")
         .excludes(release);
     command.flag("--undo", options.undo, "Sign on again; a restart does so too")

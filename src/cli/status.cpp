@@ -87,11 +87,21 @@ std::string status_words(const nlohmann::json& status) {
         if (!pause.at("waiting_for").empty()) {
             add("waits for", id_list(pause.at("waiting_for")));
         }
+        if (pause.at("cause") == "voters" ||
+            (pause.at("cause") == "view_change" && !status.at("voters_missing").empty())) {
+            add("remedy",
+                "if the missing voters cannot be switched on, run `emberline go-on` where the register is");
+        }
     }
     for (const auto& alarm : status.at("alarms")) {
         add("ALARM", alarm);
     }
     add("log", log_words(status));
+    if (const auto history = status.find("history");
+        history != status.end() && history->at("name") != "0000") {
+        add("history", fmt::format("{}, since a go-on after index {}", history->value("name", ""),
+                                   history->at("began_after").dump()));
+    }
     add("voters", voter_words(status));
     add("consoles", id_list(status.at("sources")));
     if (const auto orders = status.find("orders"); orders != status.end() && orders->at("count") > 0) {

@@ -17,6 +17,7 @@ namespace fs = std::filesystem;
 struct TimelineOptions {
     std::vector<fs::path> sources;
     std::vector<fs::path> files;
+    bool is_all = false;
 };
 
 // A running console is exported to a draft beside `file`, which is gone once the source closes it.
@@ -39,7 +40,11 @@ ExitCode write_timeline(const TimelineOptions& options, Output& output) {
     std::ranges::transform(options.sources, std::back_inserter(sources), [&](const fs::path& source) {
         return open_source(source, options.files.front(), output);
     });
-    TimelineMerge merge{std::move(sources)};
+    TimelineMerge merge{std::move(sources), options.is_all};
+    if (merge.skipped() > 0) {
+        output.note(
+            fmt::format("This incident began after index {}. For earlier rows, add --all.", merge.skipped()));
+    }
     std::size_t rows = 0;
     const std::vector<std::string> gaps = merge.run([&](const TimelineRow& row, double progress) {
         for (TimelineFile& file : files) {
@@ -48,10 +53,11 @@ ExitCode write_timeline(const TimelineOptions& options, Output& output) {
         ++rows;
         output.progress(progress, "merging");
     });
+    std::vector<std::string> names;
     for (TimelineFile& file : files) {
         file.finish(merge.mesh(), gaps);
+        std::ranges::move(file.names(), std::back_inserter(names));
     }
-    const std::vector<std::string> names{options.files.begin(), options.files.end()};
     output.result({{"rows", rows}, {"files", names}, {"gaps", gaps}},
                   fmt::format("Wrote {} to {}{}{}", counted(rows, "row"),
                               printable(fmt::to_string(fmt::join(names, " and "))), gaps.empty() ? "" : "\n",
@@ -72,6 +78,7 @@ void add_timeline_command(Command program) {
                 "A .logbook or .jsonl from `emberline log export`, or a running console's data folder")
         .required();
     command.option("--out", options.files, "Ends in .csv or .html; give it twice for both").required();
+    command.flag("--all", options.is_all, "Put earlier incidents in it too");
     command.on_run([&options](Output& output) { return write_timeline(options, output); });
 }
 

@@ -9,6 +9,7 @@ namespace emberline {
 
 // A pause or a summary says these too.
 [[nodiscard]] std::string describe_fork(const Fork& fork);
+[[nodiscard]] std::string describe_halt(const NodeStatus& status);  // for another history
 [[nodiscard]] std::string describe_disk(const DiskFault& fault);
 inline constexpr std::string_view busy_channel =
     "Another network is busy on this channel, so commands are slow, and sound nodes may seem lost.";

@@ -61,9 +61,8 @@ public:
     // For a host whose clock stood still and then jumped: that command was really submitted this late. Call
     // it before any other event with the new time.
     void postdate(Ticket ticket, Instant submitted);
-    // Another console is about to get a try of it, so this one can no longer call it expired or cancelled.
-    // Gives that try's passed_marks.
-    [[nodiscard]] std::vector<RetryTag> offer_command(Ticket ticket);
+    // Another console is about to get a try of it, so this one can no longer call it expired.
+    void offer_command(Ticket ticket);
     // Clients still wait for these, so no later submission pushes them out of the history. Replaces the last
     // list.
     void keep_commands(std::vector<Ticket> tickets);
@@ -82,6 +81,9 @@ public:
     [[nodiscard]] const OwnCommands& own_commands() const;
     // What its application says of this unit, until it says more or the node restarts. Throws InputError.
     void report_state(UnitState state);
+    // What its host must know of that state after a restart. The node reads none of it.
+    WriteId save_positions(Bytes positions);
+    [[nodiscard]] const Bytes& saved_positions() const;
     // Tells the consoles, outside the order. Nothing if too many wait here. Throws InputError.
     std::optional<RaisedEvent> raise_event(Instant now, const std::string& text);
     // Somebody looks at this console's table of units. One who is `eager` waits for the census, and wants a
@@ -92,8 +94,10 @@ public:
     // It stands once that write is durable. Nothing at a console that might give up retry keys with it.
     std::optional<WriteId> start_at_present(Instant now);
     // This console puts the authority's orders in the log, unless it restarts first. Any node takes an order
-    // to go on. Gives the reason for a refusal.
+    // to go on, and a history that it is to begin. Gives the reason for a refusal.
     [[nodiscard]] std::optional<std::string> carry_orders(Instant now, std::span<const Bytes> signed_orders);
+    // What this node knows of a history that it would begin now. The register adds the rest, and signs.
+    [[nodiscard]] History next_history() const;
 
     void on_frame(Instant now, const Reception& reception);
     void on_noise(Instant now, Noise noise);
@@ -125,6 +129,8 @@ public:
     // the end of its log, and a ticket that it does not know, prove nothing.
     [[nodiscard]] bool is_caught_up() const;
     [[nodiscard]] LogIndex first_index() const;  // above 1 after a late start
+    // Of the delivered entries, those up to this one belong to earlier incidents.
+    [[nodiscard]] LogIndex incident_began_at() const;
     // All that an entry means here. If the disk has lost it, the node starts to refill it.
     [[nodiscard]] service::Reading read(Instant now, LogIndex index, const service::Interest& interest = {});
     // The same with its proof checked, for a host that has time for that between frames.
@@ -148,8 +154,12 @@ public:
     // At a console, in the order in which they came. If `after` is among them, only the later ones.
     [[nodiscard]] std::vector<HeardEvent> events(Instant now, std::optional<EventCursor> after = {}) const;
     [[nodiscard]] bool awaits_census() const;
+    // Any node calls a new census. roll() has those who answer it, rising, once it has ended.
+    void call_roll(Instant now);
+    [[nodiscard]] std::optional<std::vector<NodeId>> roll() const;
     // At a console: those on its roster, in its log or in a census, rising.
     [[nodiscard]] std::vector<NodeId> units() const;
+    [[nodiscard]] std::set<NodeId> consoles() const;  // that are neither retired nor revoked
     [[nodiscard]] UnitStatus unit(Instant now, NodeId id);
     [[nodiscard]] LastCommand fate_of(Entry entry, NodeId unit) const;
     [[nodiscard]] LinkSurvey links(Instant now) const;

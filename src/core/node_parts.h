@@ -3,6 +3,7 @@
 
 #include "core/health/health.h"
 #include "core/ip/gateway.h"
+#include "core/link/history_caller.h"
 #include "core/node.h"
 #include "core/replica/order/order.h"
 #include "core/service/admin/revocation.h"
@@ -11,6 +12,7 @@
 #include "core/service/console/open_at_sign_off.h"
 #include "core/service/event/event_trial.h"
 #include "core/service/proof/late_signer.h"
+#include "core/service/read/incidents.h"
 #include "core/service/read/judge.h"
 #include "core/service/read/shared_past.h"
 #include "core/service/receipt/receipts.h"
@@ -23,7 +25,7 @@ namespace emberline {
 class Node::Parts final : public NoticeFeed {
 public:
     Parts(NodeConfig config, Recovered recovered, const LogReader& reader, Random random, Instant now,
-          const TransportFactory& transport, IpLinks links);
+          TransportFactory transport, IpLinks links);
 
     [[nodiscard]] const GossipStore& gossip_store() const override { return gossip_store_; }
     void hear_notice(Instant now, const Notice& notice) override;
@@ -39,7 +41,7 @@ private:
     // Ends every event of the transport's. One that brings no news gets no further than these comparisons.
     void follow_up(Instant now) {
         latest_ = now;
-        if (now >= next_look_) {
+        if (now >= next_look_ || histories_.has_news()) {
             look_at_health(now);
         }
         const bool has_carried = gateway_ && gateway_->step(now);
@@ -68,10 +70,21 @@ private:
     void sign_late();
     void look_at_meaning();
 
-    void enter_history(ViewNumber history);
+    // These are in node_history.cpp.
+    [[nodiscard]] std::optional<std::string> begin_history(Instant now, const History& history,
+                                                           std::span<const Bytes> enclosed);
+    [[nodiscard]] LogPosition told_position();
+    [[nodiscard]] HistoryWatch::Stake stake(Instant now);
+    [[nodiscard]] std::optional<Instant> order_worked(Instant now, Stamp mesh_time) const;
+    void follow_history(Instant now);
+    void enter_history(Instant now, const History& history, LogPosition kept);
+    void start_carriers(Instant now, Stamp time);
+    void save_air(Bytes record);
+
     // These are in node_units.cpp.
     [[nodiscard]] Receipts::Host receipts_host();
     [[nodiscard]] std::optional<ReceiptDesk::Host> desk_host();
+    [[nodiscard]] std::map<NodeId, BootId> outside_consoles();
     [[nodiscard]] Events::Host events_host();
     [[nodiscard]] UnitWatch::Host unit_watch_host();
     void hear_boot(NodeId target, const ReceiptSheet& sheet);
@@ -79,13 +92,16 @@ private:
 
     void on_durable(Instant now, WriteId write);
     void on_write_failed(Instant now, WriteId write, std::string cause);
+    [[nodiscard]] bool is_halted() const { return log_.is_halted() || order_.is_halted(); }
     [[nodiscard]] std::optional<SubmitResult> obstacle_to_commands() const;
 
     NodeConfig config_;
+    Random random_;
     BootId boot_;
     WriteQueue writes_;
     Trust trust_;
     Verifier verifier_;
+    Incidents incidents_;
     Log log_;
     GossipStore gossip_store_;
     NodeRoster roster_;
@@ -101,7 +117,10 @@ private:
     Order order_;
     Timekeeper time_;
     Health health_;
-    ForkWatch forks_{order_, log_, gossip_store_};
+    HistoryWatch histories_;
+    HistoryCaller history_caller_;
+    // These three last for one history.
+    std::optional<ForkWatch> forks_;
     std::unique_ptr<ip::Gateway> gateway_;  // null without IP links
     std::unique_ptr<Transport> transport_;
     Instant latest_;  // the last event's time
@@ -109,6 +128,9 @@ private:
     std::optional<Instant> retry_at_;  // no write leaves before then
     std::optional<Send> send_;
 
+    TransportFactory make_transport_;
+    bool has_links_;
+    Bytes air_;  // what the transport has left for the next
     Troubles troubles_;
     Installation installation_;
     ProofWait proof_wait_;

@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "core/base/history.h"
 #include "core/ip/stream.h"
 #include "core/port/directory.h"
 #include "core/service/admin/revocation_status.h"
@@ -12,7 +13,7 @@
 namespace emberline {
 
 enum class PauseCause : std::uint8_t {
-    halted,        // its log and a neighbour's differ
+    halted,        // its log and a neighbour's differ, or another history works
     disk_failing,  // it delivers only what it has saved
     cut_off,       // it hears nobody; or, at a console, it is not heard or has lost most neighbours
     founding,      // the mesh has no first view yet
@@ -35,6 +36,15 @@ struct PauseReport {
     Duration lasted{};
 };
 
+struct HistoryStatus {
+    History own;
+    std::optional<History> halted_by;
+    std::vector<History> met;                // the others that it has heard of in this boot, the latest first
+    bool hears_another = false;              // lately
+    bool awaits_checkpoint = false;          // it has followed, and has no view there yet
+    std::optional<HistoryName> halted_near;  // of units in range that have halted
+};
+
 struct NodeStatus {
     LogIndex first_index = 1;    // above 1 after a late start
     bool is_late_start = false;  // also while first_index does not show it yet
@@ -44,6 +54,7 @@ struct NodeStatus {
     bool voter = false;
     bool source = false;
     bool halted = false;
+    HistoryStatus history;
     TransportStatus transport;
     std::vector<ip::LinkStatus> links;
     RevocationStatus revocation;

@@ -30,16 +30,17 @@ PauseCause cause_of(Pause pause) {
             return PauseCause::voters;
         case Pause::changing_view:
             return PauseCause::view_change;
-        case Pause::stranded:
-            return PauseCause::cut_off;
         default:
             return PauseCause::refilling;
     }
 }
 
-std::optional<PauseReport> find_own_fault(const NodeFacts& facts) {
+std::optional<PauseReport> find_own_fault(const NodeFacts& facts, const NodeStatus& status) {
     const Instant now = facts.now;
     const Troubles& troubles = facts.troubles;
+    if (status.history.halted_by) {
+        return {{PauseCause::halted, describe_halt(status), {}, now - troubles.halted_since.value_or(now)}};
+    }
     if (const std::optional<Fork>& fork = facts.log.state().fork) {
         return {{PauseCause::halted, describe_fork(*fork), {}, now - troubles.halted_since.value_or(now)}};
     }
@@ -147,7 +148,7 @@ std::optional<PauseReport> find_doubt(const NodeFacts& facts) {
 std::optional<PauseReport> find_pause(const NodeFacts& facts, const NodeStatus& status) {
     const Instant now = facts.now;
     const OrderStatus& order = facts.order;
-    if (std::optional<PauseReport> fault = find_own_fault(facts)) {
+    if (std::optional<PauseReport> fault = find_own_fault(facts, status)) {
         return fault;
     }
     if (status.revocation.is_revoked && facts.config.role == Role::console) {
@@ -157,6 +158,14 @@ std::optional<PauseReport> find_pause(const NodeFacts& facts, const NodeStatus& 
                      : "This console has been revoked, and takes no commands.",
                  {},
                  status.revocation.revoked_for}};
+    }
+    if (status.history.awaits_checkpoint) {
+        return {{PauseCause::catching_up,
+                 fmt::format(
+                     "This node has followed history {:04x}, and is asking its neighbours where that stands.",
+                     short_name(status.history.own.name)),
+                 {},
+                 now - order.paused_since.value_or(now)}};
     }
     if (order.pause == Pause::founding) {
         return describe_founding(facts);
@@ -217,19 +226,13 @@ std::string summarise(const NodeStatus& status) {
 
 }  // namespace
 
-bool is_in_touch(Instant now, NodeId self, const OrderStatus& order, const HealthReport& health) {
-    return is_whole_mesh(self, order) ||
-           (health.caught_up && health.contact == Contact::Finding::good && order.pause == Pause::none &&
-            health.evidence >= now - evidence_age_max);
-}
-
 void describe_node(const NodeFacts& facts, NodeStatus& status) {
     const Log& log = facts.log;
     const OrderStatus& order = facts.order;
     status.first_index = log.readable().first;
     status.is_late_start = log.first_index() > 1;
     status.delivered = log.readable().last;
-    status.halted = log.is_halted();
+    status.halted = log.is_halted() || status.history.halted_by;
     status.tip = log.tip();
     // The mesh may have given a copy's end up.
     status.newest_index = facts.health.caught_up ? status.tip.index : log.filler().newest_known();
@@ -238,7 +241,7 @@ void describe_node(const NodeFacts& facts, NodeStatus& status) {
 
     status.view_name = order.view_name;
     status.view = order.view;
-    status.voter = order.voter;
+    status.voter = order.voter && !status.history.halted_by;
     status.source = order.admission == SourceState::admitted || order.admission == SourceState::signing_off;
     status.voters = order.voters;
     status.voters_missing = order.voters_lost;
@@ -253,7 +256,9 @@ void describe_node(const NodeFacts& facts, NodeStatus& status) {
     if (order.voters_lived && facts.health.evidence) {
         status.voters_age = Pace{facts.config.radio}.real(facts.now - *order.voters_lived);
     }
-    status.caught_up = facts.health.caught_up;
+    // A card that takes no writes keeps the newer entries from its applications.
+    status.caught_up =
+        facts.health.caught_up && (!facts.troubles.disk || status.tip.index <= status.delivered);
     status.twins = facts.health.twins;
     status.cut_off = find_cut(facts).has_value();
     status.pause = find_pause(facts, status);

@@ -43,8 +43,4 @@ struct NodeFacts {
 // Fills in the rest of a status that has the figures of the transport, the backlog and a console's queue.
 void describe_node(const NodeFacts& facts, NodeStatus& status);
 
-// Nothing says that the order has gone on without this node.
-[[nodiscard]] bool is_in_touch(Instant now, NodeId self, const OrderStatus& order,
-                               const HealthReport& health);
-
 }  // namespace emberline

@@ -7,9 +7,11 @@
 
 #include "bundle/data_folder.h"
 #include "bundle/installation_nonce.h"
+#include "bundle/passed_events.h"
 #include "bundle/secrets.h"
 #include "daemon/api/api.h"
 #include "daemon/host/address_keeper.h"
+#include "daemon/host/battery.h"
 #include "daemon/host/process_log.h"
 #include "daemon/host/scrubber.h"
 #include "daemon/host/status_log.h"
@@ -17,6 +19,7 @@
 #include "daemon/http/server.h"
 #include "daemon/links/link_keeper.h"
 #include "modem/modem_port.h"
+#include "store/lasting.h"
 
 namespace emberline {
 namespace {
@@ -30,6 +33,13 @@ void install(DataFolder& folder) {
             throw;
         }
         spdlog::warn("cannot save this founder's first records yet: {}", error.what());
+        return;
+    }
+    try {
+        take_passed_events(folder.bundle_path, folder.bundle, folder.store);
+    } catch (const std::runtime_error& error) {
+        spdlog::error("cannot take over the former mesh's events, and will try at the next start: {}",
+                      error.what());
     }
 }
 
@@ -70,6 +80,9 @@ void run_daemon(const DaemonOptions& options, const ListeningHandler& on_listeni
     DataFolder folder{options.bundle, options.data};
     folder.bundle.config.may_be_copy = may_share_nonce(options.bundle, options.data);
     folder.bundle.config.installation = installation_nonce(options.bundle, options.data);
+    if (!options.modem.address.empty()) {
+        require_lasting(options.data);
+    }
     const NodeConfig& config = folder.bundle.config;
     require_authority(config.credentials);
     const HostPort place = parse_url(options.listen);
@@ -88,17 +101,22 @@ void run_daemon(const DaemonOptions& options, const ListeningHandler& on_listeni
     std::vector<std::string> host_names = options.host_names;
     host_names.push_back(place.host);
     LogbookKeeper logbook{loop, host, options.data};
-    Api api{host, logbook, {folder.bundle.api_token, folder.bundle.read_token}, host_names};
+    Api api{host,
+            logbook,
+            {folder.bundle.api_token, folder.bundle.read_token},
+            host_names,
+            options.plans,
+            options.power_supply.value_or(options.modem.address.empty() ? "" : power_supply_class)};
     Scrubber scrubber{loop, host};
     StatusLog status_log{loop, host};
     host.start(api);
     links.start(host);
-    if (config.role == Role::console) {
-        server.witness_arrivals();
-    }
     server.serve(
         api_authority, host_names, command_bytes_max,
         [&](const HttpRequest& request, const ExchangePointer& exchange) { api.handle(request, exchange); });
+    if (config.role == Role::console) {
+        server.keep_looking();
+    }
     const AddressKeeper address{options.data, config.id, {server.url(), folder.bundle.api_token}};
     on_listening(config, server.url(), links.listening_address());
     Watchdog watchdog{loop, host};

@@ -15,6 +15,8 @@ struct DaemonOptions {
     ModemOptions modem;
     MediumAddress medium;  // if the modem has no address
     LinkOptions links;
+    std::filesystem::path plans = "/etc/emberline/plans.csv";
+    std::optional<std::filesystem::path> power_supply;  // a simulated unit has none of its own
     std::string listen = "127.0.0.1:7600";
     std::vector<std::string> host_names;  // names by which clients may reach it, besides its addresses
 };

@@ -11,9 +11,11 @@
 #include "bundle/secrets.h"
 #include "core/base/names.h"
 #include "core/base/require.h"
+#include "core/service/command/topics.h"
 #include "field/bundle_maker.h"
 #include "field/founders.h"
 #include "field/founding_folder.h"
+#include "field/migrate/former_register.h"
 #include "field/naming.h"
 #include "field/roster_records.h"
 #include "scenario/provisioning.h"
@@ -101,30 +103,6 @@ void enrol_unit(const Unit& unit, Register& known) {
     enrol(unit.id, unit.role, label, fresh_number(), known.authority, known.roles, known.history);
     if (is_first) {
         known.first_enrolments[unit.id] = known.history.enrolments.at(unit.id);
-    }
-}
-
-// An earlier release gave a console no pair keys for later units, and it can check no receipt without one.
-void note_consoles_to_renew(Register& known, const fs::path& folder) {
-    const BundleMaker maker{known};
-    for (const auto& [id, role] : known.roles) {
-        if (role != Role::console || known.history.revoked.contains(id) || known.retired.contains(id) ||
-            known.untold.added.contains(id) || known.untold.replaced.contains(id)) {
-            continue;
-        }
-        const std::optional<Bundle> old = find_bundle(bundle_folder(folder, id));
-        if (!old || !maker.is_of_latest_unit(old->config)) {
-            known.untold.renewed.insert(id);
-            known.untold.new_tokens.insert(id);
-            continue;
-        }
-        std::map<NodeId, PairKey> wanted = maker.new_bundle(id).config.credentials.pair_keys;
-        std::erase_if(wanted, [&](const auto& pair) {
-            return known.history.revoked.contains(pair.first) || !known.is_founding_unit(pair.first);
-        });
-        if (!std::ranges::includes(old->config.credentials.pair_keys, wanted)) {
-            known.untold.renewed.insert(id);
-        }
     }
 }
 
@@ -293,6 +271,10 @@ std::vector<NodeId> unawaited_units(const Roster& roster, std::span<const NodeId
     enrol_units(roster, replace, folder, known);
     std::vector<NodeId> ids;
     std::ranges::set_difference(pending_members(roster, known), before, std::back_inserter(ids));
+    std::erase_if(ids, [&](NodeId id) {
+        const std::string kind = known.names.label_of(id).kind;
+        return topics_of_kind(kind).empty() && !has_topic(kind, gate_topic);
+    });
     return ids;
 }
 

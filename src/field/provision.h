@@ -22,7 +22,7 @@ struct Provisioned {
     std::vector<NodeId> pending;      // on the roster with zones, and not known to be in the mesh's log
     std::vector<NodeId> skipped;      // on the roster, with ids that the mesh had already
     std::size_t registered = 0;       // all the nodes that the mesh now has
-    std::vector<NodeId> to_install;   // consoles of an earlier release, whose bundles have changed
+    std::vector<NodeId> to_install;   // units of an earlier release, whose bundles have changed
     std::vector<NodeId> new_tokens;   // of those: they were not in the folder, and are written anew
     std::vector<NodeId> not_renamed;  // units for which the roster has another label than the mesh
     std::vector<std::string> shared_names;
@@ -54,7 +54,8 @@ void require_extensible(const Roster& roster, std::span<const NodeId> replace,
                         const std::filesystem::path& folder);
 // The row of a retired unit may stay as it was. One that has changed is meant for another unit.
 void require_retired_rows_kept(const Roster& roster, std::span<const NodeId> replace, const Register& known);
-// Those to which extend_mesh() would give zones that the mesh does not await them in. Writes nothing.
+// Those to which extend_mesh() would give zones that the mesh does not await them in, unless their kind has
+// no topic. Writes nothing.
 [[nodiscard]] std::vector<NodeId> unawaited_units(const Roster& roster, std::span<const NodeId> replace,
                                                   const std::filesystem::path& folder);
 // Only signs the enrolments. The next extend_mesh() writes their bundles.

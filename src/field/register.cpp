@@ -14,6 +14,7 @@
 #include "bundle/secrets.h"
 #include "core/base/names.h"
 #include "core/base/require.h"
+#include "field/migrate/former_register.h"
 #include "field/unfinished_note.h"
 
 namespace emberline {
@@ -36,17 +37,6 @@ bool was_copied(const nlohmann::json& document, const std::filesystem::path& pat
 constexpr std::array untold_fields{
     std::pair{"added", &UntoldBundles::added}, std::pair{"replaced", &UntoldBundles::replaced},
     std::pair{"renewed", &UntoldBundles::renewed}, std::pair{"new_tokens", &UntoldBundles::new_tokens}};
-
-// Before release 3.0.0 no unit had an enrolment, so all count as founding ones. A revision that the roster
-// had disputed must not reach a console.
-void upgrade(Register& known, const nlohmann::json& document) {
-    known.fix_founding_roster();
-    Directory& founding = known.mesh.config.directory;
-    if (document.contains("undisputed_revision")) {
-        founding.revision = std::max(document.at("undisputed_revision").get<std::uint32_t>(), 1U);
-    }
-    known.renews_consoles = true;
-}
 
 }  // namespace
 
@@ -100,12 +90,14 @@ Register read_register(const std::filesystem::path& folder, const Authority& if_
                 result.authority.incarnations[node_from_json(unit.at("node"))] = incarnation_from_json(unit);
             }
         }
+        result.last_history = document.value("last_history", std::uint64_t{0});
+        result.last_incident = document.value("last_incident", LogIndex{0});
         result.history.strangers = document.value("strangers", std::set<NodeId>{});
-        // Earlier releases kept them only beside the register.
-        result.names = document.contains("names") ? directory_from_json(document.at("names"))
-                                                  : read_names(folder, result.mesh.config.mesh);
+        if (document.contains("names")) {
+            result.names = directory_from_json(document.at("names"));
+        }
         if (!document.contains("founding")) {
-            upgrade(result, document);
+            upgrade_register(result, document, folder);
             return;
         }
         result.mesh.config.directory = directory_from_json(document.at("founding"));
@@ -157,6 +149,8 @@ void RegisterLock::write(const Register& known, std::string_view file) const {
     for (const auto& [name, ids] : untold_fields) {
         document["untold"][name] = known.untold.*ids;
     }
+    document["last_history"] = known.last_history;
+    document["last_incident"] = known.last_incident;
     document["strangers"] = known.history.strangers;
     for (const Role role : {Role::relay, Role::console}) {
         document["nodes"][std::string{role_name(role)}] = nlohmann::json::array();

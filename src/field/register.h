@@ -15,7 +15,7 @@ inline constexpr std::string_view register_file = "mesh.json";
 struct UntoldBundles {
     std::set<NodeId> added;
     std::set<NodeId> replaced;
-    std::set<NodeId> renewed;     // consoles of an earlier release that lacked pair keys
+    std::set<NodeId> renewed;     // units of an earlier release, whose bundles lacked keys
     std::set<NodeId> new_tokens;  // of those: their bundles were not in the folder
     bool operator==(const UntoldBundles&) const = default;
 };
@@ -34,6 +34,8 @@ struct Register {
     std::map<NodeId, Bytes> first_enrolments;
     bool renews_consoles = false;  // it is of an earlier release, whose consoles may lack pair keys
     UntoldBundles untold;
+    std::uint64_t last_history = 0;  // the serial of the last that it has signed
+    LogIndex last_incident = 0;      // where `new-incident` last began one
 
     [[nodiscard]] bool is_founding_unit(NodeId id) const {
         return std::ranges::binary_search(mesh.config.roster, id);

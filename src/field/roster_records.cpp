@@ -181,6 +181,19 @@ std::vector<Bytes> lost_enrolments(const MeshRecords& records, const Register& k
     return lost;
 }
 
+std::vector<Bytes> enclosures_for(MeshRecords records, LogIndex base, const Register& known) {
+    records.in_force.erase(records.in_force.upper_bound(base), records.in_force.end());
+    const auto kept = std::ranges::count_if(std::views::values(records.in_force), [](const Bytes& record) {
+        return read_order_as<UnitRecord>(record).has_value();
+    });
+    std::vector<Bytes> enclosed = known.history.pages;
+    for (const Bytes& order : known.history.orders | std::views::drop(kept)) {
+        enclosed.push_back(records.in_force[++base] = order);
+    }
+    std::ranges::move(lost_enrolments(records, known), std::back_inserter(enclosed));
+    return enclosed;
+}
+
 void order_labels(const Roster& roster, bool renames, const MeshRecords& records, Register& known) {
     if (renames && lacks_earlier_names(records, known)) {
         require_whole_roster(roster, known);

@@ -36,6 +36,9 @@ void learn(const MeshRecords& records, Register& known);
 // Signed: the enrolments that the mesh lacks, if it has had them, or a zone is incomplete without them.
 [[nodiscard]] std::vector<Bytes> lost_enrolments(const MeshRecords& records, const Register& known);
 
+// All that a node with these records needs to begin a history after `base`: orders, enrolments and key pages.
+[[nodiscard]] std::vector<Bytes> enclosures_for(MeshRecords records, LogIndex base, const Register& known);
+
 // Signs the records that list every unit of the register and of `roster`, so that one is missed even if it
 // never comes on. Those that the register has already keep their labels, unless `renames`.
 void order_labels(const Roster& roster, bool renames, const MeshRecords& records, Register& known);

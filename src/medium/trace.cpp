@@ -9,7 +9,7 @@
 #include <fstream>
 #include <utility>
 
-#include "airlink/plain_codec.h"
+#include "core/base/plain_codec.h"
 #include "core/base/require.h"
 
 namespace emberline {

@@ -75,6 +75,7 @@ struct Accepted {
 struct Confirmed {
     std::size_t command = 0;
     TrueTime at{};
+    bool is_superseded = false;  // instead
 };
 
 // A Delivery's boot is left for the merge to count, since a replaced machine cannot know it.

@@ -10,9 +10,6 @@
 namespace emberline {
 namespace {
 
-// A node sends once a slot, and an echo that is older than this many is dropped for its age.
-constexpr std::size_t own_frames_kept = 16;
-
 // They share a word with the age.
 constexpr std::uint32_t copy_bit = 1U << 31U;
 constexpr std::uint32_t held_bit = 1U << 30U;
@@ -30,10 +27,7 @@ Bytes Datagrams::tag_of(const MeshKey& key, ByteView rest) {
 }
 
 Bytes Datagrams::write(const MeshKeys& keys, const AgedFrame& aged) {
-    if (own_frames_.empty() || !std::ranges::equal(own_frames_.front(), aged.frame)) {
-        own_frames_.emplace_front(aged.frame.begin(), aged.frame.end());
-        own_frames_.resize(std::min(own_frames_.size(), own_frames_kept));
-    }
+    own_frames_.note(aged.frame);
     Bytes datagram(head_bytes + aged.frame.size());
     const auto age = static_cast<std::uint32_t>(std::clamp<Duration::rep>(aged.age.count(), 0, age_bits));
     boost::endian::store_big_u32(
@@ -51,7 +45,7 @@ std::optional<AgedFrame> Datagrams::read(const MeshKeys& keys, ByteView datagram
         return std::nullopt;
     }
     const ByteView frame = datagram.subspan(head_bytes);
-    if (std::ranges::any_of(own_frames_, [&](const Bytes& own) { return std::ranges::equal(own, frame); })) {
+    if (own_frames_.has(frame)) {
         return std::nullopt;
     }
     const bool is_vouched_for = std::ranges::any_of(keys, [&](const auto& key) {

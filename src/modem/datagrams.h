@@ -1,10 +1,10 @@
 #pragma once
 
-#include <deque>
 #include <optional>
 
 #include "core/port/mesh_keys.h"
 #include "core/port/radio.h"
+#include "modem/own_frames.h"
 
 namespace emberline {
 
@@ -34,7 +34,7 @@ private:
     [[nodiscard]] Bytes tag_of(const MeshKey& key, ByteView rest);
 
     int slowdown_;
-    std::deque<Bytes> own_frames_;
+    OwnFrames own_frames_;                 // its echo is no sign that a group carries datagrams
     std::map<MeshKey, MeshKey> tag_keys_;  // by the key that each derives from
 };
 

@@ -25,6 +25,13 @@ error_code last_error() {
     return {errno, boost::system::system_category()};
 }
 
+// The speed is among the control modes.
+termios settings_of(int descriptor) {
+    termios settings{};
+    tcgetattr(descriptor, &settings);
+    return settings;
+}
+
 }  // namespace
 
 ModemLine::ModemLine(boost::asio::io_context& loop, std::string place, unsigned baud)
@@ -87,11 +94,30 @@ void ModemLine::open_device() {
         return fail(make_error_code(boost::system::errc::device_or_resource_busy));
     }
     if (port.set_option(boost::asio::serial_port::baud_rate{baud_}, error) ||
+        port.set_option(boost::asio::serial_port::stop_bits{}, error) ||
         port.set_option(boost::asio::serial_port::flow_control{}, error)) {
         return fail(error);
     }
     tcflush(port.native_handle(), TCIOFLUSH);
+    watch_settings(settings_of(port.native_handle()));
     adopt(port.native_handle());
+}
+
+// The lock binds only programs that ask for it, and a login prompt or a probe for a GPS receiver does not.
+void ModemLine::watch_settings(const termios& chosen) {
+    timer_.expires_after(reopen_period);
+    timer_.async_wait([this, chosen](error_code cancelled) {
+        if (cancelled || !stream_.is_open()) {
+            return;
+        }
+        ioctl(stream_.native_handle(), TCXONC, TCOON);  // no setting shows that its output was stopped
+        const termios found = settings_of(stream_.native_handle());
+        const auto modes = [](const termios& line) {
+            return std::tuple{line.c_iflag, line.c_oflag,    line.c_cflag,
+                              line.c_lflag, line.c_cc[VMIN], line.c_cc[VTIME]};
+        };
+        modes(found) == modes(chosen) ? watch_settings(chosen) : fail("another program changed its settings");
+    });
 }
 
 void ModemLine::connect(const HostPort& host) {
@@ -152,12 +178,16 @@ void ModemLine::fail(error_code error) {
     if (error == boost::asio::error::operation_aborted) {
         error = boost::asio::error::timed_out;
     }
-    const std::string cause = error == boost::asio::error::eof ? "it hung up" : error.message();
+    fail(error == boost::asio::error::eof ? "it hung up" : error.message());
+}
+
+void ModemLine::fail(std::string_view cause) {
     fault_ = fmt::format("{}: {}", printable(place_), cause);
     if (stream_.is_open()) {
         tcflush(stream_.native_handle(), TCOFLUSH);  // or closing would wait for a stuck device
     }
-    stream_.close(error);
+    error_code ignored;
+    stream_.close(ignored);
     timer_.expires_after(reopen_period);
     timer_.async_wait([this](error_code cancelled) {
         if (!cancelled) {

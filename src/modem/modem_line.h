@@ -1,5 +1,7 @@
 #pragma once
 
+#include <termios.h>
+
 #include <array>
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/posix/stream_descriptor.hpp>
@@ -10,7 +12,8 @@
 
 namespace emberline {
 
-// The stream of bytes to a modem, over a serial device or TCP. It is opened again whenever it is lost.
+// The stream of bytes to a modem, over a serial device or TCP. It is opened again whenever it is lost,
+// or another program has changed the device's settings.
 class ModemLine {
 public:
     // `place` is a path with a slash in it, or HOST:PORT. Throws InputError.
@@ -24,10 +27,12 @@ public:
 private:
     void open();
     void open_device();
+    void watch_settings(const termios& chosen);
     void connect(const HostPort& host);
     void adopt(int descriptor);
     void read();
     void fail(boost::system::error_code error);
+    void fail(std::string_view cause);
 
     std::string place_;
     std::optional<HostPort> host_;

@@ -6,6 +6,8 @@
 #include <boost/asio/steady_timer.hpp>
 #include <deque>
 
+#include "modem/own_frames.h"
+
 namespace emberline {
 namespace {
 
@@ -37,7 +39,9 @@ public:
         modem_->use_keys([this] { return client_->mesh_keys(); });
         modem_->use_count([this] { return client_->frames_opened(); });
         modem_->start([this](WallTime started, ByteView frame) {
-            run([&](Instant now) { client_->on_frame(now, {to_instant(started), signal_db, frame}); });
+            if (!own_frames_.has(frame)) {
+                run([&](Instant now) { client_->on_frame(now, {to_instant(started), signal_db, frame}); });
+            }
         });
         sleep();
     }
@@ -121,6 +125,7 @@ private:
     void hand_over_frames() {
         for (; !waiting_.empty() && waiting_.front().handover <= WallClock::now(); waiting_.pop_front()) {
             const Waiting& next = waiting_.front();
+            own_frames_.note(next.frame);
             if (WallClock::now() - next.handover > limits_.patience ||
                 !modem_->send(next.start, next.frame)) {
                 ++frames_dropped_;
@@ -150,6 +155,7 @@ private:
     boost::asio::steady_timer timer_;
     RadioClient* client_ = nullptr;
     std::deque<Waiting> waiting_;  // a node sends once a slot, and at most a slot ahead
+    OwnFrames own_frames_;
     std::bitset<wakes_judged> late_wakes_;
     std::uint64_t frames_dropped_ = 0;
 };

@@ -83,6 +83,11 @@ void Arrivals::see(const Sighting& sighting) {
         arrival.last = at;
         arrival.last_node = sighting.row.node;
     }
+    if (const OfferedCommand* offer = record_.offer_of(row);
+        offer != nullptr && std::ranges::binary_search(offer->targets, sighting.row.node)) {
+        arrival.acted =
+            std::max(arrival.acted, at + acting_time(record_.scenario, sighting.row.node, row.digest));
+    }
     if (is_bystander_[sighting.node]) {
         arrival.last_bystander = std::max(arrival.last_bystander, {at});
     }
@@ -142,6 +147,9 @@ CommandTiming Arrivals::timing_of(std::size_t command, const OrderCheck& order) 
         timing.last_node = arrival.last_node;
     }
     timing.confirmed = confirm_time(row);
+    if (timing.confirmed) {
+        timing.gap = *timing.confirmed - to_seconds(arrival.acted - row.submitted);
+    }
     add_narrower_waits(command, lacking, timing);
     return timing;
 }
@@ -153,7 +161,7 @@ std::optional<double> Arrivals::confirm_time(const CommandRow& row) const {
         return row.confirmed ? connectivity_.connected_since(node, *row.confirmed) <= row.submitted
                              : stayed_to_end(node, row);
     };
-    if (offer == nullptr || offer->targets.empty() || !stayed(row.console) ||
+    if (offer == nullptr || offer->targets.empty() || row.superseded || !stayed(row.console) ||
         !std::ranges::all_of(offer->targets, stayed)) {
         return std::nullopt;
     }
@@ -202,6 +210,7 @@ Findings Arrivals::conclude(const OrderCheck& order, RunReport& report) const {
         report.counts.everywhere += timing.everywhere && !is_late ? 1 : 0;
         report.counts.late += is_late ? 1 : 0;
         report.counts.unconfirmed += timing.confirmed == never ? 1 : 0;
+        report.counts.superseded += row.superseded ? 1 : 0;
         if (is_late) {
             late.add("{}", why_late(row, timing));
         }

@@ -31,6 +31,7 @@ private:
         TrueTime first_connected = forever;
         TrueTime last{};  // at a node that stayed connected
         NodeId last_node = no_node;
+        TrueTime acted{};  // by the last target that stayed connected
         std::optional<TrueTime> last_but_one;
         std::optional<TrueTime> last_bystander;
         std::size_t lasting_nodes = 0;  // deliveries by nodes that stayed connected to the run's end

@@ -55,6 +55,7 @@ std::vector<CommandRow> read_command_rows(const fs::path& path, const Scenario& 
     const auto stamped = table.find_column("stamped_s");
     const auto refused = table.find_column("refused");
     const auto confirmed = table.find_column("confirmed_s");
+    const auto superseded = table.find_column("superseded");
     std::map<CommandNumber, CommandRow> by_id;
     while (table.next()) {
         const CommandRow row{static_cast<CommandNumber>(table.integer(id, 1, count_max)),
@@ -64,7 +65,8 @@ std::vector<CommandRow> read_command_rows(const fs::path& path, const Scenario& 
                              optional_time_in(table, accepted),
                              optional_time_in(table, stamped),
                              refused && table.integer(*refused, 0, 1) == 1,
-                             optional_time_in(table, confirmed)};
+                             optional_time_in(table, confirmed),
+                             superseded && table.integer(*superseded, 0, 1) == 1};
         if (!by_id.emplace(row.id, row).second) {
             table.fail(id, "is listed twice");
         }

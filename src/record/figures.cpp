@@ -97,6 +97,7 @@ LoadSpan load_span(const Scenario& scenario) {
 }
 
 void add_time_figures(const Scenario& scenario, RunReport& report) {
+    report.gap = spread_of(sorted_waits(report.timings, &CommandTiming::gap));
     for (const WaitingStep& step : boost::join(waiting_steps, narrower_waits)) {
         report.*step.spread = spread_of(sorted_waits(report.timings, step.wait));
     }

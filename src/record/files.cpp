@@ -29,9 +29,9 @@ void put_time(CsvWriter& table, std::optional<TrueTime> time) {
 }
 
 void write_commands(const fs::path& folder, std::span<const CommandRow> commands) {
-    CsvWriter table{
-        folder / commands_file,
-        {"command", "console", "digest", "submitted_s", "accepted_s", "stamped_s", "refused", "confirmed_s"}};
+    CsvWriter table{folder / commands_file,
+                    {"command", "console", "digest", "submitted_s", "accepted_s", "stamped_s", "refused",
+                     "confirmed_s", "superseded"}};
     for (const CommandRow& row : commands) {
         table.integer(row.id).integer(underlying(row.console)).text(hex_name(row.digest));
         put_time(table, row.submitted);
@@ -39,7 +39,7 @@ void write_commands(const fs::path& folder, std::span<const CommandRow> commands
         put_time(table, row.stamped);
         table.integer(row.refused ? 1 : 0);
         put_time(table, row.confirmed);
-        table.end_row();
+        table.integer(row.superseded ? 1 : 0).end_row();
     }
     table.finish();
 }

@@ -63,6 +63,8 @@ public:
     void accepted(std::size_t command, TrueTime at, std::optional<Stamp> stamp);
     // Its client heard that every target was done.
     void confirmed(std::size_t command, TrueTime at);
+    // It heard that it is superseded at some, and that the others were done.
+    void superseded(std::size_t command);
     void delivered(const Delivery& delivery);
     void transmitted(const FrameRecord& frame);
     void sent_by_link(std::size_t bytes);

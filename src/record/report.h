@@ -34,6 +34,7 @@ struct CommandTiming {
     NodeId last_node = no_node;
     // Nothing if it has no targets, or if its console or one of them was cut off first.
     std::optional<double> confirmed;
+    std::optional<double> gap;  // the part of that after its last target had acted
 
     // The everywhere time again, for the commands and nodes that each figure is about.
     std::optional<double> calm;        // if it was submitted far from any fault's start and end
@@ -49,6 +50,7 @@ struct CommandCounts {
     std::size_t everywhere = 0;
     std::size_t late = 0;  // infinitely
     std::size_t unconfirmed = 0;
+    std::size_t superseded = 0;
 };
 
 struct ConsoleFigures {
@@ -115,6 +117,7 @@ struct RunReport {
     Spread others;
     Spread bystanders;
     Spread confirmed;
+    Spread gap;
     double goodput = 0;
     std::optional<double> cost;  // nothing if no command got everywhere
     std::optional<double> air_cost;

@@ -25,6 +25,7 @@ struct CommandRow {
     std::optional<TrueTime> stamped;  // first
     bool refused = false;
     std::optional<TrueTime> confirmed;
+    bool superseded = false;  // at some target, and every other is done
 };
 
 struct DeliveryRow {

@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <boost/algorithm/string/replace.hpp>
 #include <boost/regex.hpp>
+#include <complex>
+#include <numeric>
 
 #include "scenario/geometry.h"
 #include "table/text.h"
@@ -113,6 +115,46 @@ double median(std::vector<double> values) {
     return *middle;
 }
 
+using Flat = std::complex<double>;
+
+// Not a number if `degrees` is no place on the globe.
+Flat flatten(Point middle, Point degrees) {
+    Point place;
+    GeographicLib::AzimuthalEquidistant{}.Forward(middle.y_m, middle.x_m, degrees.y_m, degrees.x_m, place.x_m,
+                                                  place.y_m);
+    return {place.x_m, place.y_m};
+}
+
+// How much further apart than is allowed two maps put a unit at worst, and which.
+std::pair<double, std::size_t> worst_excess(std::span<const Flat> one, std::span<const Flat> other,
+                                            double stretch) {
+    constexpr double rounding_m = 25;
+    std::pair<double, std::size_t> worst;
+    for (std::size_t each = 0; each < one.size(); ++each) {
+        worst = std::max(
+            worst, {std::abs(one[each] - other[each]) - rounding_m - stretch * std::abs(one[each]), each});
+    }
+    return worst;
+}
+
+// The same, once the grid is laid on the map by least squares.
+std::pair<double, std::size_t> worst_fit(std::vector<Flat> map, std::vector<Flat> grid) {
+    constexpr double stretch = 0.015;  // as by a grid that keeps areas, or Web Mercator across a long site
+    for (auto* const places : {&map, &grid}) {
+        const Flat sum = std::reduce(places->begin(), places->end());
+        std::ranges::for_each(*places,
+                              [&](Flat& place) { place -= sum / static_cast<double>(places->size()); });
+    }
+    Flat agreement;
+    double spread = std::numeric_limits<double>::min();
+    for (std::size_t each = 0; each < map.size(); ++each) {
+        agreement += map[each] * std::conj(grid[each]);
+        spread += std::norm(grid[each]);
+    }
+    std::ranges::for_each(grid, [&](Flat& place) { place *= agreement / spread; });
+    return worst_excess(map, grid, stretch);
+}
+
 }  // namespace
 
 PlaceColumns::PlaceColumns(const CsvReader& table) {
@@ -126,6 +168,9 @@ PlaceColumns::PlaceColumns(const CsvReader& table) {
     if (in_degrees_) {
         east_ = table.column(longitude_names);
         north_ = table.column(latitude_names);
+        grid_east_ = table.find_column(east_names + "|point_x|x_coord");
+        grid_north_ = table.find_column(north_names + "|point_y|y_coord");
+        shape_ = table.find_column("wkt|geometry|geom|the_geom");
         has_minutes_ = north_ == table.find_column(names_with({"latitude", "lat"},
                                                               {"_ddm", "_dms", "_wgs84_ddm", "_wgs84_dms"}));
         is_split_ =
@@ -141,9 +186,18 @@ PlaceColumns::PlaceColumns(const CsvReader& table) {
     }
 }
 
-std::optional<Point> PlaceColumns::read(const CsvReader& table) const {
+std::optional<Point> PlaceColumns::read(const CsvReader& table) {
     if (!east_ || (table.text(*east_).empty() && table.text(*north_).empty())) {
         return std::nullopt;
+    }
+    if (grid_east_ && grid_north_ && !table.text(*grid_east_).empty()) {
+        grid_places_[table.line()] = {table.number(*grid_east_), table.number(*grid_north_)};
+    }
+    static const boost::regex point{R"((?i).*POINT *Z?M?[ (]+(-?\d{1,9}\.?\d*) +(-?\d{1,9}\.?\d*)[ )].*)"};
+    const std::string shape{shape_ ? table.text(*shape_) : ""};
+    if (boost::smatch parts; boost::regex_match(shape, parts, point)) {
+        grid_places_[table.line()] = {parse_number<double>(parts.str(1)).value_or(0),
+                                      parse_number<double>(parts.str(2)).value_or(0)};
     }
     if (in_degrees_) {
         const double latitude = read_angle(table, *north_, DMS::LATITUDE, has_minutes_);
@@ -186,7 +240,7 @@ std::string PlaceColumns::doubt_of(const Roster& roster) const {
         return names_metres_ ? "" : "every node has the same place";
     }
     if (in_degrees_) {
-        return {};
+        return doubt_of_grid(roster);
     }
     if (width < 1 && is_within(longitude_max, latitude_max)) {
         return "the places look like degrees, and their columns mean metres. If they are degrees, call the "
@@ -205,6 +259,37 @@ std::string PlaceColumns::doubt_of(const Roster& roster) const {
             width < unnamed_width_min ? "kilometres or degrees" : "feet or Web Mercator");
     }
     return {};
+}
+
+// The grid may be in degrees too. Any other has the same shape, after a shift, a turn, a scale and maybe a
+// mirror.
+std::string PlaceColumns::doubt_of_grid(const Roster& roster) const {
+    std::vector<const Unit*> units;
+    std::array<std::vector<Flat>, 4> maps;
+    auto& [given, as_degrees, as_grid, as_mirrored] = maps;
+    for (const Unit& unit : roster.units) {
+        if (const auto grid = grid_places_.find(unit.line); grid != grid_places_.end()) {
+            units.push_back(&unit);
+            const Point middle = units.front()->place.value();
+            given.push_back(flatten(middle, unit.place.value()));
+            as_degrees.push_back(flatten(middle, grid->second));
+            as_grid.emplace_back(grid->second.x_m, grid->second.y_m);
+            as_mirrored.push_back(std::conj(as_grid.back()));
+        }
+    }
+    const bool is_in_degrees =
+        std::ranges::any_of(as_degrees, [](Flat place) { return std::abs(place) < field_radius_max_m; });
+    const auto [excess_m, worst] = is_in_degrees
+                                       ? worst_excess(given, as_degrees, 0)
+                                       : std::min(worst_fit(given, as_grid), worst_fit(given, as_mirrored));
+    if (excess_m <= 0) {
+        return {};
+    }
+    return fmt::format(
+        "the X and Y columns disagree with latitude and longitude, most for node {}, on line {}. Remove the "
+        "pair "
+        "that is out of date",
+        fmt::underlying(units[worst]->id), units[worst]->line);
 }
 
 void PlaceColumns::convert_to_metres(Roster& roster) const {

@@ -90,7 +90,7 @@ Roster read_roster(const std::filesystem::path& path) {
     const std::optional<CsvColumn> other_id = table.find_column("unit id|node id|node|unit");
     const CsvColumn role = table.column(role_names);
     const std::optional<CsvColumn> wave = table.find_column("wave");
-    const PlaceColumns places{table};
+    PlaceColumns places{table};
 
     Roster roster{.path = path};
     const LabelColumns labels{table, roster};

@@ -136,6 +136,9 @@ void save_scenario(const Scenario& scenario, const fs::path& folder) {
         faults.push_back(fault_table(fault));
     }
     toml::table load{{"commands", "commands.csv"}};
+    if (const auto [least, most] = scenario.acting; most > Duration{}) {
+        load.insert("act_s", toml::array{to_seconds(least), to_seconds(most)});
+    }
     for (const auto& [key, lines] : {std::pair{"texts", &scenario.texts}, {"samples", &scenario.samples}}) {
         if (!lines->empty()) {
             const std::string file = std::string{key} + ".txt";

@@ -33,6 +33,12 @@ Bytes command_payload(const Scenario& scenario, std::size_t command) {
     return payload;
 }
 
+Duration acting_time(const Scenario& scenario, NodeId target, std::uint64_t digest) {
+    const auto [least, most] = scenario.acting;
+    Random random = stream_of(scenario.seed, Stream::acting, digest + static_cast<std::uint64_t>(target));
+    return least == most ? least : random.between(least, most);
+}
+
 Submission submission_of(const Scenario& scenario, std::size_t command) {
     const OfferedCommand& offered = scenario.commands.at(command);
     return {.payload = command_payload(scenario, command),

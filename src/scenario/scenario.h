@@ -86,7 +86,7 @@ struct OfferedCommand {
     TrueTime at{};
     NodeId console{};
     std::size_t bytes = 0;
-    std::vector<NodeId> targets;  // rising; each reports "done" as soon as it gets the command
+    std::vector<NodeId> targets;  // rising; each reports "done" once it has acted
     bool urgent = false;
     std::string zone;  // if it goes to one; `targets` then has every node that is ever in it
 };
@@ -152,7 +152,8 @@ struct Scenario {
     std::vector<Fault> faults;             // in order of their start
     std::vector<Rezoning> rezonings;       // in time order
     std::vector<IpLink> ip_links;
-    bool has_group_keys = true;  // in no file; a test clears it for bundles as before release 3.0.0
+    std::array<Duration, 2> acting{};  // the least and most that a target takes to act
+    bool has_group_keys = true;        // in no file; a test clears it for bundles as before release 3.0.0
 
     std::vector<Bytes> texts;    // if any: the commands' payloads, in their order
     std::vector<Bytes> samples;  // if any: what the mesh's dictionary is made from
@@ -172,6 +173,8 @@ void save_scenario(const Scenario& scenario, const std::filesystem::path& folder
 
 // The payload of scenario.commands[command]: its text, or else random bytes, the same on every machine.
 [[nodiscard]] Bytes command_payload(const Scenario& scenario, std::size_t command);
+// How long that target takes to act on the payload with that digest.
+[[nodiscard]] Duration acting_time(const Scenario& scenario, NodeId target, std::uint64_t digest);
 // What its client submits: as `emberline send` does, but never to expire. The retry key is `command`.
 [[nodiscard]] Submission submission_of(const Scenario& scenario, std::size_t command);
 

@@ -17,14 +17,14 @@ enum class Stream : std::uint8_t {
     node = 7,
     disk = 8,
     authority = 9,
-    ip_link = 10
+    ip_link = 10,
+    acting = 11
 };
 
-// Each step mixes fully, so neighbouring seeds and items give unrelated streams.
-inline Random stream_of(std::uint64_t seed, Stream stream, std::uint64_t item = 0) {
-    const std::uint64_t of_seed = Random{Seed{~seed}}.next();
-    const std::uint64_t of_stream = Random{Seed{of_seed + static_cast<std::uint64_t>(stream)}}.next();
-    return Random{Random{Seed{of_stream + item}}.split()};
-}
+[[nodiscard]] Random stream_of(std::uint64_t seed, Stream stream, std::uint64_t item = 0);
+
+// Each draw gives the nodes other streams and leaves the world's alone, as any change on the air does.
+// A thread begins with the draw that EMBERLINE_DRAW names, or with 0. Throws InputError.
+[[nodiscard]] std::uint32_t& this_draw();
 
 }  // namespace emberline

@@ -8,11 +8,13 @@ namespace emberline {
 
 void AgeCheck::submitted(NodeId console, const Submission& submission, TrueTime now, Pace pace) {
     pace_ = pace;
-    const TrueTime given = now - pace.on_clock(submission.waited);
+    const TrueTime given = now - pace.on_clock(std::max(submission.waited, Duration{}));
     const TrueTime deadline = submission.expiry ? given + pace.on_clock(*submission.expiry) : forever;
+    const bool has_plain_key = !submission.retry_key.empty() && !submission.giver.value_or(Giver{}).is_token;
     Tries& tries = tries_[{console, digest_of(submission.payload)}];
     tries = {std::min(tries.first_given, given), std::min(tries.first_deadline, deadline),
-             std::max(tries.last_deadline, deadline)};
+             std::max(tries.last_deadline, deadline), std::min(tries.first_submitted, now),
+             tries.may_outstay || submission.urgent || has_plain_key};
 }
 
 void AgeCheck::check(const Entry& entry, const Freshness& freshness, TrueTime birth, TrueTime now) const {
@@ -37,7 +39,13 @@ void AgeCheck::check(const Entry& entry, const Freshness& freshness, TrueTime bi
     const Tries& tries = found->second;
     const Duration since_given = pace_.real(now - tries.first_given);
     demand(freshness.age_min <= since_given, "at least", freshness.age_min, since_given);
-    require(freshness.expiry != Expiry::expired || now >= tries.first_deadline,
+    // A restart ends every expiry, and a command may then be logged with no time left, so that it
+    // stands.
+    const auto lost = time_lost_at_.find(entry.console);
+    const bool outstayed_a_restart = lost != time_lost_at_.end() && lost->second >= tries.first_submitted &&
+                                     tries.may_outstay && !entry.topic.empty() &&
+                                     entry.expires_after_s == 0 && entry.waited_s == waited_unknown;
+    require(freshness.expiry != Expiry::expired || now >= tries.first_deadline || outstayed_a_restart,
             "a live command is never called expired");
     require(freshness.expiry != Expiry::live || !entry.expires_after_s || now <= tries.last_deadline,
             "an expired command is never called live");

@@ -14,6 +14,8 @@ namespace emberline {
 class AgeCheck {
 public:
     void submitted(NodeId console, const Submission& submission, TrueTime now, Pace pace = {});
+    // It has booted, or its clock has stood, so it cannot count the waits of its commands so far.
+    void lost_time(NodeId console, TrueTime now) { time_lost_at_[console] = now; }
     // An upper bound must reach back to `birth`.
     void check(const Entry& entry, const Freshness& freshness, TrueTime birth, TrueTime now) const;
 
@@ -23,9 +25,12 @@ private:
         TrueTime first_given = forever;
         TrueTime first_deadline = forever;
         TrueTime last_deadline = -forever;
+        TrueTime first_submitted = forever;
+        bool may_outstay = false;  // its expiry, by rule 8: it is urgent, or has a key and no token
     };
 
     std::map<std::pair<NodeId, Digest>, Tries> tries_;
+    std::map<NodeId, TrueTime> time_lost_at_;
     Pace pace_;
 };
 

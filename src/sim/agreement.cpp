@@ -42,7 +42,8 @@ bool Agreement::take_submission(NodeId console, Digest digest) {
 }
 
 void Agreement::withdrawn(NodeId console, Digest digest) {
-    require(take_submission(console, digest), "a command that was delivered is never reported as void");
+    require(take_submission(console, digest) || !is_on_duty_,
+            "a command that was delivered is never reported as void");
 }
 
 void Agreement::unsent(NodeId console, Digest digest) const {
@@ -65,7 +66,8 @@ void Agreement::require_majority(const Command& command) const {
 }
 
 void Agreement::accepted(const Command& command) {
-    if (std::ranges::count(std::ranges::equal_range(log_, place_of(command), {}, place_of), command) > 0) {
+    if (!is_on_duty_ ||
+        std::ranges::count(std::ranges::equal_range(log_, place_of(command), {}, place_of), command) > 0) {
         return;
     }
     if (log_.empty() || place_of(log_.back()) <= place_of(command)) {
@@ -76,13 +78,17 @@ void Agreement::accepted(const Command& command) {
     }
 }
 
-void Agreement::delivered(const Entry& entry, Digest digest) {
+void Agreement::delivered(const Entry& entry, Digest digest, TrueTime now) {
+    if (!is_on_duty_) {
+        return;
+    }
     const Command command{entry.stamp, entry.console, digest};
     require(entry.index >= 1 && entry.index <= log_.size() + 1, "no node delivers past a gap");
     const Verdict judged = entry.verdict;
     if (entry.index > log_.size()) {
         extend(command, entry);
         verdicts_.push_back(judged);
+        spans_.check(entry, now);
         return;
     }
     const Command& agreed = log_[entry.index - 1];
@@ -96,7 +102,9 @@ void Agreement::delivered(const Entry& entry, Digest digest) {
 }
 
 void Agreement::aged(const Entry& entry, const Freshness& freshness, TrueTime now) const {
-    ages_.check(entry, freshness, births_.at(entry.index - 1), now);
+    if (is_on_duty_) {
+        ages_.check(entry, freshness, births_.at(entry.index - 1), now);
+    }
 }
 
 void Agreement::extend(const Command& command, const Entry& entry) {

@@ -7,6 +7,7 @@
 #include "core/service/command/entry.h"
 #include "sim/age_check.h"
 #include "sim/saved_copies.h"
+#include "sim/span_check.h"
 
 namespace emberline {
 
@@ -24,12 +25,12 @@ public:
 
     // All tries of one retry key are one command, whatever the console has forgotten between them.
     void submitted(NodeId console, Digest digest, TrueTime now, const std::string& retry_key = {});
-    // It expired or was cancelled, so nobody may deliver it.
+    // It expired, so nobody may deliver it.
     void withdrawn(NodeId console, Digest digest);
     // The log lacks it so far. A retry at a console that has forgotten this may still send it.
     void unsent(NodeId console, Digest digest) const;
     void accepted(const Command& command);
-    void delivered(const Entry& entry, Digest digest);
+    void delivered(const Entry& entry, Digest digest, TrueTime now);
     // An age counts from the stamping, or for a command with targets from its submission. It may be too
     // large.
     void aged(const Entry& entry, const Freshness& freshness, TrueTime now) const;
@@ -40,7 +41,14 @@ public:
         verdicts_.resize(last);
         births_.resize(last);
         entries_.resize(std::min(entries_.size(), births_.size()));
+        spans_.give_up_after(last);
         has_one_history_ = false;
+        awaited_.clear();
+    }
+    // From here on several logs may grow, and somebody else checks them.
+    void stand_down() {
+        is_on_duty_ = false;
+        entries_.clear();
         awaited_.clear();
     }
     // Null past the point of an order to go on.
@@ -48,6 +56,7 @@ public:
         return index <= entries_.size() ? &entries_[static_cast<std::size_t>(index - 1)] : nullptr;
     }
     [[nodiscard]] AgeCheck& ages() { return ages_; }
+    [[nodiscard]] SpanCheck& spans() { return spans_; }
     // Hosts tell it of every view and every write.
     [[nodiscard]] SavedCopies& copies() { return copies_; }
     // A second copy of this console runs, so one may send what the other calls unsent.
@@ -63,7 +72,7 @@ public:
     void note_copy(NodeId console) { copied_.insert(console); }
 
     // The log will hold at least this many entries: those delivered somewhere, and those accepted since.
-    [[nodiscard]] LogIndex final_count() const { return log_.size() + awaited_.size(); }
+    [[nodiscard]] LogIndex final_count() const { return is_on_duty_ ? log_.size() + awaited_.size() : 0; }
     // The longest log that any node has delivered.
     [[nodiscard]] const std::vector<Command>& log() const { return log_; }
     [[nodiscard]] const std::vector<Verdict>& verdicts() const { return verdicts_; }
@@ -79,6 +88,7 @@ private:
     std::vector<TrueTime> births_;
     std::vector<Entry> entries_;
     bool has_one_history_ = true;
+    bool is_on_duty_ = true;
     std::map<std::pair<NodeId, Digest>, TrueTime> last_submitted_;
     std::map<std::pair<NodeId, Digest>, std::size_t> undelivered_;  // tries
     std::map<std::pair<NodeId, Digest>, std::int64_t> uncounted_;   // commands
@@ -87,6 +97,7 @@ private:
     std::set<NodeId> copied_;
     SavedCopies copies_;
     AgeCheck ages_;
+    SpanCheck spans_;
     std::map<NodeId, AdminNumber> voided_;
     std::map<std::pair<NodeId, Digest>, AdminNumber> bundles_;
 };

@@ -15,6 +15,7 @@ constexpr std::size_t segment_bytes = 1400;
 constexpr std::size_t handshake_bytes = 300;
 constexpr Duration tending_gap = 100ms;
 constexpr Duration dial_gap = 1s;
+constexpr std::size_t greeting_bytes = 512;
 constexpr Duration dial_patience = 5s;  // on top of its round trips
 // TCP tries again ever more seldom, so an outage holds bytes up for up to this share longer.
 constexpr int retransmission_divisor = 2;
@@ -138,7 +139,7 @@ void IpNetwork::dial(Link& link, std::optional<KeyNumber> after) {
     link.dials_at = medium_.now() + dial_gap;
     cross(id, dialler, 0, [this, id, after](Stream&) {
         cross(id, listener, 0, [this, id, after](Stream&) {
-            cross(id, dialler, ip::greeting_bytes_max,
+            cross(id, dialler, greeting_bytes,
                   [this, id, after](Stream& stream) { shake_hands(id, stream, after); });
         });
     });
@@ -165,9 +166,10 @@ void IpNetwork::shake_hands(ip::StreamId id, Stream& stream, std::optional<KeyNu
         return;
     }
     stream.key = *key;
-    const ip::Session callers_session{calleds.node, *key, caller.node().mesh_keys().at(*key), true};
-    const ip::Session calleds_session{callers.node, *key, callers_session.key, false};
-    cross(id, listener, ip::greeting_bytes_max, [=, this](Stream&) {
+    const ip::Session callers_session{calleds.node, *key, caller.node().mesh_keys().at(*key), true,
+                                      callers.history};
+    const ip::Session calleds_session{callers.node, *key, callers_session.key, false, callers.history};
+    cross(id, listener, greeting_bytes, [=, this](Stream&) {
         cross(id, dialler, handshake_bytes, [=, this](Stream&) {
             cross(id, listener, handshake_bytes, [=, this](Stream& shaken) {
                 cross(id, dialler, 0,
@@ -179,7 +181,8 @@ void IpNetwork::shake_hands(ip::StreamId id, Stream& stream, std::optional<KeyNu
 }
 
 void IpNetwork::refuse(ip::StreamId id, End from, const ip::Greeting& greeting) {
-    cross(id, from, ip::greeting_bytes_max, [this, from, greeting](const Stream& stream) {
+    const std::size_t bytes = std::max(greeting_bytes, ip::encode_greeting(greeting).size());
+    cross(id, from, bytes, [this, from, greeting](const Stream& stream) {
         call_(stream.link->stations.at(1 - from),
               [&](Node& node, Instant now) { node.on_link_refused(now, greeting, from == dialler); });
     });

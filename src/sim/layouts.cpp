@@ -54,8 +54,7 @@ std::vector<Point> grid_of(std::size_t count) {
     return square_of(count, grid_step, {});
 }
 
-std::vector<Point> ribbon_of(std::size_t count) {
-    constexpr std::size_t abreast = 3;
+std::vector<Point> ribbon_of(std::size_t count, std::size_t abreast) {
     std::vector<Point> places;
     for (std::size_t node = 0; node < count; ++node) {
         const std::size_t rank = node / abreast;

@@ -17,8 +17,8 @@ inline constexpr double layout_range_m = 100;
 [[nodiscard]] std::vector<Point> yard_of(std::size_t count, Point centre = {});
 // A square, row by row, in which an inner node has 12 neighbours.
 [[nodiscard]] std::vector<Point> grid_of(std::size_t count);
-// Three abreast, so that few nodes span many hops.
-[[nodiscard]] std::vector<Point> ribbon_of(std::size_t count);
+// A few abreast, so that few nodes span many hops.
+[[nodiscard]] std::vector<Point> ribbon_of(std::size_t count, std::size_t abreast = 3);
 // Two yards of `side` nodes, which hear each other only through one more node: the last.
 [[nodiscard]] std::vector<Point> bridge_between(std::size_t side);
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "core/base/require.h"
-#include "core/service/console/command_record.h"
 #include "core/service/console/tagging.h"
 #include "scenario/provisioning.h"
 
@@ -74,21 +73,7 @@ void Mesh::play(const Action& action) {
                                    digest_of(command_payload(scenario_, action.item)), now(),
                                    !scenario_.commands[action.item].targets.empty()};
     }
-    carry_out(action);
-}
-
-void Mesh::carry_out(const Action& action) {
     simulation_.play(action);
-    if (action.kind != ActionKind::wipe_disk && action.kind != ActionKind::restore_disk) {
-        return;
-    }
-    const Records& kept = simulation_.host(action.station).disk().folder.records;
-    for (auto& [label, command] : submitted_) {
-        if (station_of(command.console) == action.station &&
-            !kept.contains(command_key(command.progress.ticket))) {
-            command.lost_at = command.lost_at.value_or(now());
-        }
-    }
 }
 
 bool Mesh::run_until(const std::function<bool()>& done, Duration limit) {
@@ -127,7 +112,7 @@ void Mesh::retry(Label label) {
 }
 
 void Mesh::act(ActionKind kind, NodeId node, std::size_t item) {
-    carry_out({now(), kind, station_of(node), item});
+    simulation_.play({now(), kind, station_of(node), item});
 }
 
 void Mesh::cut(FaultKind kind, std::vector<NodeId> nodes) {
@@ -183,8 +168,6 @@ void Mesh::on_progress(Label label, TrueTime at, const CommandUpdate& update) {
     command.progress.stamp = stamp;
     if (update.state == CommandState::accepted) {
         command.accepted_at = at;
-    } else if (update.state > CommandState::accepted) {
-        command.given_up_at = command.given_up_at.value_or(at);
     }
     if (on_command) {
         on_command(command);

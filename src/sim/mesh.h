@@ -43,8 +43,6 @@ public:
         bool restamped = false;
         std::optional<TryTag> tag;  // if it has a key, so that the log may have another try in its place
         bool is_repeated = false;   // its console answered with an earlier try's ticket
-        std::optional<TrueTime> given_up_at;  // when its console first said that it would not send it
-        std::optional<TrueTime> lost_at;      // when its console got an empty or older disk, which lacks it
     };
 
     // No node has booted yet. The scenario's script plays as time passes; its duration does not apply.
@@ -68,6 +66,7 @@ public:
     void boot(NodeId node) { act(ActionKind::boot, node); }
     void hold_clock(NodeId paused, Duration stood) {
         simulation_.medium().hold_clock(station_of(paused), stood);
+        host(paused).agreement().ages().lost_time(paused, now());
     }
     // A partition, jam or mute, until heal().
     void cut(FaultKind kind, std::vector<NodeId> nodes);
@@ -100,7 +99,6 @@ private:
     void on_delivered(Station station, const Delivery& delivery, const Entry& entry) override;
     void on_transmitted(const AirRecord& record) override;
     void play(const Action& action);
-    void carry_out(const Action& action);
 
     const Scenario scenario_;  // with the spares
     std::vector<NodeId> nodes_;

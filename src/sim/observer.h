@@ -16,6 +16,8 @@ public:
     virtual void on_progress(std::size_t /*label*/, TrueTime /*at*/, const CommandUpdate& /*update*/) {}
     // Every target is done.
     virtual void on_confirmed(std::size_t /*label*/, TrueTime /*at*/) {}
+    // It is superseded at some, and the others are done.
+    virtual void on_superseded(std::size_t /*label*/) {}
     virtual void on_delivered(Station /*station*/, const Delivery& /*delivery*/, const Entry& /*entry*/) {}
     virtual void on_transmitted(const AirRecord& /*record*/) {}
     // Over an IP link, with those of TLS, TCP and IP.

@@ -6,7 +6,7 @@
 
 namespace emberline {
 
-Records records_after(const Past& past, const NodeConfig& config) {
+Records records_after(const EarlierUse& past, const NodeConfig& config) {
     Records records = founding_records(config);
     if (past.views == 0) {
         return records;

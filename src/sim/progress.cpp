@@ -18,10 +18,13 @@ Problem blame(Mesh& mesh, NodeId node, std::string_view what) {
 
 Problem lag_of(Mesh& mesh, NodeId node) {
     const LogIndex longest = mesh.host(node).agreement().log().size();
-    if (mesh.delivered_count(node) < longest) {
+    const NodeStatus status = mesh.status(node);
+    if (status.first_index > 1 && !mesh.host(node).disk().folder.may_start_late) {
+        return blame(mesh, node, fmt::format("has skipped to entry {} unasked", status.first_index));
+    }
+    if (mesh.delivered_count(node) < longest && status.first_index <= longest) {
         return blame(mesh, node, fmt::format("has delivered {} of {}", mesh.delivered_count(node), longest));
     }
-    const NodeStatus status = mesh.status(node);
     if (status.halted) {
         return blame(mesh, node, "has halted");
     }
@@ -40,7 +43,7 @@ Problem gap_in_log_of(Mesh& mesh, NodeId node) {
         for (LogIndex index = reader.status(now).first_index; index <= agreement.log().size(); ++index) {
             const service::Reading reading = reader.read(now, index, {.proves_all = false});
             if (const auto* const judged = std::get_if<service::Delivery>(&reading)) {
-                agreement.delivered(judged->entry, digest_of(judged->entry.payload));
+                agreement.delivered(judged->entry, digest_of(judged->entry.payload), mesh.now());
                 agreement.aged(judged->entry, judged->freshness, mesh.now());
             } else {
                 ++missing;

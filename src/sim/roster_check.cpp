@@ -15,55 +15,19 @@ bool meet(const std::set<NodeId>& some, const std::set<NodeId>& others) {
     return std::ranges::find_first_of(some, others) != some.end();
 }
 
-// A retry that made no entry of its own has the place of the first try at the console that made it.
-Mesh::Label place_of(const Mesh& mesh, Mesh::Label label, const Entry& entry) {
-    const Mesh::Submitted& command = mesh.submitted().at(label);
-    if (command.is_repeated || command.progress.is_repeat) {
-        for (const auto& [first, other] : mesh.submitted()) {
-            if (other.tag == command.tag && other.digest == command.digest &&
-                other.console == entry.console) {
-                return first;
-            }
+std::set<NodeId> awaited_by(const CommandUpdate& told) {
+    std::set<NodeId> awaited;
+    for (const Receipt& receipt : told.receipts) {
+        if (receipt.state != ReceiptState::cancelled) {
+            awaited.insert(receipt.target);
         }
     }
-    return label;
+    return awaited;
 }
 
-// Whether that submission can have become the entry itself, and not just have been told of it.
-bool may_have_made(const Mesh::Submitted& other, const Mesh::Submitted& command, const Entry& entry) {
-    return other.tag == command.tag && other.digest == command.digest && other.console == entry.console &&
-           !other.refusal && !other.is_repeated && !other.progress.is_repeat;
-}
-
-// The urgent entry came of a try that its console took only after it had lost the routine one.
-bool was_lost_before(const Mesh& mesh, const Mesh::Submitted& routine, const Mesh::Submitted& urgent,
-                     const Entry& entry) {
-    const auto has_made_it = [&](const Mesh::Submitted& other) {
-        return may_have_made(other, urgent, entry) && other.progress.stamp == entry.stamp &&
-               other.at > routine.lost_at.value_or(forever);
-    };
-    return std::ranges::any_of(mesh.submitted() | std::views::values, has_made_it);
-}
-
-// Another try made the entry: one from after the urgent command, or at another console.
-bool is_sent_anew(const Mesh& mesh, const Mesh::Submitted& routine, Mesh::Label urgent, const Entry& entry) {
-    return routine.tag && routine.progress.is_repeat &&
-           std::ranges::any_of(mesh.submitted(), [&](const auto& labelled) {
-               const auto& [label, other] = labelled;
-               return may_have_made(other, routine, entry) &&
-                      (label > urgent || other.console != routine.console);
-           });
-}
-
-// An urgent command cancels only what still waits. A client may send again what had been given up or lost by
-// then.
-bool may_follow(const Mesh& mesh, Mesh::Label routine, const Entry& routine_entry, Mesh::Label urgent,
-                const Entry& urgent_entry) {
-    const Mesh::Submitted& older = mesh.submitted().at(routine);
-    const Mesh::Submitted& newer = mesh.submitted().at(urgent);
-    return (older.given_up_at.value_or(forever) < newer.at ||
-            was_lost_before(mesh, older, newer, urgent_entry)) &&
-           is_sent_anew(mesh, older, urgent, routine_entry);
+std::set<NodeId> standing_at(std::set<NodeId> targets, const Entry& entry) {
+    std::erase_if(targets, [&](NodeId unit) { return is_superseded_at(entry, unit); });
+    return targets;
 }
 
 }  // namespace
@@ -85,7 +49,15 @@ void RosterCheck::see(NodeId reader, const Entry& entry) {
     if (entry.index == log_.size()) {
         extend(entry);
     }
-    const Meaning& meaning = log_.at(entry.index);
+    Meaning& meaning = log_.at(entry.index);
+    if (meaning.entry.may_be_superseded && !entry.may_be_superseded) {
+        meaning.entry = entry;
+    }
+    require(
+        meaning.entry.may_be_superseded ||
+            (entry.may_be_superseded ? std::ranges::includes(meaning.entry.superseded_at, entry.superseded_at)
+                                     : entry.superseded_at == meaning.entry.superseded_at),
+        "nodes agree on where an entry is superseded");
     const bool is_named = std::ranges::count(entry.targets, reader) > 0;
     if (is_named != meaning.targets.contains(reader)) {
         invariant_broken(fmt::format("node {} is wrong that entry {} {} it", fmt::underlying(reader),
@@ -102,8 +74,14 @@ void RosterCheck::extend(const Entry& entry) {
     Meaning meaning{entry, {entry.targets.begin(), entry.targets.end()}, log_.back().roster};
     if (entry.zone) {
         meaning.targets.clear();
+        const auto is_member = [&](NodeId id, const Roster& roster) {
+            const auto unit = roster.units.find(id);
+            return unit != roster.units.end() && !unit->second.is_retired &&
+                   std::ranges::count(unit->second.label.zones, entry.zone->name) > 0;
+        };
+        const Roster& shown = *log_.at(indexes_of_membership(entry).back() - 1).roster;
         for (const auto& [id, unit] : meaning.roster->units) {
-            if (!unit.is_retired && std::ranges::count(unit.label.zones, entry.zone->name) > 0 &&
+            if (is_member(id, *meaning.roster) && is_member(id, shown) &&
                 std::ranges::count(entry.zone->except, id) == 0) {
                 meaning.targets.insert(id);
             }
@@ -177,7 +155,7 @@ void RosterCheck::check_applying(const Meaning& meaning) const {
 }
 
 void RosterCheck::check_senders() const {
-    std::map<NodeId, std::map<Mesh::Label, const Meaning*>> routine;  // by console
+    std::map<NodeId, std::vector<const Meaning*>> routine;  // by console
     for (const auto& [label, command] : mesh_.submitted()) {
         const CommandUpdate& told = command.progress;
         const LogIndex index = told.index.value_or(log_.size());
@@ -186,18 +164,12 @@ void RosterCheck::check_senders() const {
             continue;
         }
         const Meaning& meaning = log_.at(index);
-        std::set<NodeId> awaited;
-        for (const Receipt& receipt : told.receipts) {
-            if (receipt.state != ReceiptState::cancelled) {
-                awaited.insert(receipt.target);
-            }
-        }
-        require(awaited == meaning.targets,
-                "a console awaits the receipts of an entry's targets, and no others");
-        // A try that an urgent command has cancelled repeats no entry, and its sender hears `overridden`.
-        const bool is_cancelled = meaning.entry.verdict == Verdict::repeat && !meaning.entry.repeat_of;
-        const Verdict due = is_cancelled ? Verdict::overridden : meaning.entry.verdict;
-        if (told.verdict && told.verdict != Verdict::forged && told.verdict != due) {
+        const std::set<NodeId> awaited = awaited_by(told);
+        const std::set<NodeId> standing = standing_at(meaning.targets, meaning.entry);
+        require(awaited == standing || (told.may_be_superseded && std::ranges::includes(awaited, standing)) ||
+                    told.verdict == Verdict::forged,
+                "a console awaits the receipts of the targets where an entry stands, and no others");
+        if (told.verdict && told.verdict != Verdict::forged && told.verdict != meaning.entry.verdict) {
             invariant_broken(fmt::format("entry {} (command {:016x}) reads {}, and console {} says {}", index,
                                          command.digest, name_of(meaning.entry.verdict, verdict_names),
                                          fmt::underlying(command.console),
@@ -205,15 +177,16 @@ void RosterCheck::check_senders() const {
         }
         require(told.verdict || told.is_conditional || meaning.entry.verdict != Verdict::overridden,
                 "a sender is told that the roster has overridden its command");
+        if (meaning.entry.verdict != Verdict::applies || told.is_repeat || command.is_repeated) {
+            continue;  // it was given when another try was
+        }
         if (!command.is_urgent) {
-            routine[command.console][label] = &meaning;
+            routine[command.console].push_back(&meaning);
             continue;
         }
-        const Mesh::Label place = place_of(mesh_, label, meaning.entry);
-        for (const auto& [its_place, older] : routine[meaning.entry.console]) {
-            if (its_place < place && older->entry.index > index && older->entry.verdict == Verdict::applies &&
-                meet(older->targets, meaning.targets) &&
-                !may_follow(mesh_, its_place, older->entry, place, meaning.entry)) {
+        for (const Meaning* const older : routine[command.console]) {
+            if (older->entry.index > index && older->entry.topic == meaning.entry.topic &&
+                meet(standing_at(older->targets, older->entry), standing)) {
                 invariant_broken(
                     fmt::format("entry {} (command {:016x}) is older than urgent entry {} (command {:016x}), "
                                 "and follows it at a unit",

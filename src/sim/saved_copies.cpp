@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/replica/order/codec.h"
+#include "core/service/admin/admin_record.h"
 #include "core/service/command/command_body.h"
 #include "core/service/command/command_pack.h"
 
@@ -10,6 +11,12 @@ namespace emberline {
 namespace {
 
 constexpr std::string_view message_key_prefix = "order/parcel/";
+
+bool begins_history(NodeId node, const WriteBatch& batch) {
+    const auto record = batch.records.find("order/history");
+    return record != batch.records.end() && record->second &&
+           read_order_as<History>(*record->second).value_or(History{}).first == node;
+}
 
 }  // namespace
 
@@ -32,12 +39,25 @@ void SavedCopies::see_write(NodeId node, const WriteBatch& batch, TrueTime now,
         }
         const TrueTime stamped = time_zero ? std::max(now, *time_zero + message.stamp * stamp_tick) : now;
         for (Draft& command : commands_in(message)) {
-            const Entry entry = open_entry(
-                0, {.kind = command.kind, .body = std::move(command.body), .dictionary = dictionary});
-            copies_.try_emplace({message.stamp, digest_of(entry.payload)}, Copies{.first = stamped})
-                .first->second.nodes.insert(node);
+            const StoredEntry entry{.stamp = message.stamp,
+                                    .kind = command.kind,
+                                    .body = std::move(command.body),
+                                    .dictionary = dictionary};
+            copies_of(entry, stamped).nodes.insert(node);
         }
     }
+    if (begins_history(node, batch)) {
+        for (const auto& [index, bytes] : batch.entries) {
+            StoredEntry entry = decode_stored(bytes).value();
+            entry.dictionary = dictionary;
+            copies_of(entry, now).begins_history = true;
+        }
+    }
+}
+
+SavedCopies::Copies& SavedCopies::copies_of(const StoredEntry& command, TrueTime saved) {
+    const std::pair name{command.stamp, digest_of(open_entry(0, command).payload)};
+    return copies_.try_emplace(name, Copies{.first = saved}).first->second;
 }
 
 void SavedCopies::forget_before(Stamp stamp) {
@@ -46,19 +66,15 @@ void SavedCopies::forget_before(Stamp stamp) {
 
 bool SavedCopies::has_majority(Stamp stamp, Digest digest) const {
     const auto found = copies_.find({stamp, digest});
-    if (found == copies_.end()) {
-        return false;
+    if (found == copies_.end() || found->second.begins_history) {
+        return found != copies_.end();
     }
-    const auto have_all_saved = [&](const std::set<NodeId>& voters) {
-        return std::ranges::includes(found->second.nodes, voters);
-    };
-    return std::ranges::any_of(survivors_, have_all_saved) ||
-           std::ranges::any_of(voters_since_, [&](const auto& seated) {
-               const auto& [voters, since] = seated;
-               const auto savers = std::ranges::count_if(
-                   voters, [&](NodeId voter) { return found->second.nodes.contains(voter); });
-               return since < stamp && 2 * savers > std::ssize(voters);
-           });
+    return std::ranges::any_of(voters_since_, [&](const auto& seated) {
+        const auto& [voters, since] = seated;
+        const auto savers =
+            std::ranges::count_if(voters, [&](NodeId voter) { return found->second.nodes.contains(voter); });
+        return since < stamp && 2 * savers > std::ssize(voters);
+    });
 }
 
 TrueTime SavedCopies::first_saved(Stamp stamp, Digest digest) const {

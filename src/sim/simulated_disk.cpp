@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "core/replica/log/log_records.h"
+
 namespace emberline {
 namespace {
 
@@ -44,6 +46,7 @@ void SimulatedDisk::apply_unsynced() {
     if (on_saved) {
         on_saved(*unsynced_);
     }
+    folder.may_start_late = folder.may_start_late || unsynced_->records.contains(log_late_start_key);
     for (auto& [key, value] : unsynced_->records) {
         if (value) {
             folder.records.insert_or_assign(key, std::move(*value));

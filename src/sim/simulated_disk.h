@@ -29,6 +29,7 @@ struct SimulatedFolder {
     bool damaged = false;               // records have gone missing since the last write
     std::vector<const Bytes*> entries;  // by index; null if absent or damaged
     LogIndex cursor = 0;                // the last entry that the node's application took
+    bool may_start_late = false;        // it has held the order to start at the present
 };
 
 // A disk with a store on it, as core/port/disk.h describes one.

@@ -25,8 +25,14 @@ public:
     }
     // Gives the open orders to a running console. False if it refuses them.
     bool hand_to(NodeId console);
-    // Gives a running node an order to go on from its view, which names it as the stand-in.
+    // Gives a running node an order to go on from its view.
     void order_to_go_on(NodeId node, std::vector<NodeId> gone);
+    // The record of a history that a running node would begin now, if so many units answered its census.
+    [[nodiscard]] History sign_history(NodeId node, std::size_t answering, bool abandons = false);
+    // False if that node refuses it.
+    bool begin(const History& history);
+    // Both steps, as `emberline go-on` takes them. By default all running units answer.
+    bool go_on(NodeId node, const std::vector<NodeId>& gone, std::optional<std::size_t> answering = {});
     // Whether a running node has every order, and uses the newest key.
     [[nodiscard]] bool has_taken_effect(NodeId node);
     void confirm() { confirm_orders(history_); }

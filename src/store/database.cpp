@@ -7,6 +7,7 @@
 #include "core/base/require.h"
 #include "store/checksum.h"
 #include "store/files.h"
+#include "store/tail.h"
 
 namespace emberline {
 namespace {
@@ -18,21 +19,15 @@ constexpr std::string_view seal_key;
 // the flash. The cache and the write-ahead log are small because hundreds of nodes may share a machine.
 constexpr const char* settings =
     "PRAGMA page_size = 1024; PRAGMA synchronous = FULL; PRAGMA cache_size = -128;"
-    "PRAGMA journal_size_limit = 1048576; PRAGMA cell_size_check = ON; PRAGMA secure_delete = OFF";
+    "PRAGMA journal_size_limit = 2097152; PRAGMA cell_size_check = ON; PRAGMA secure_delete = OFF";
 constexpr int journal_pages_max = 950;
 // A node asks for haste only so many times in a row, so this is reached only under a flood.
 constexpr int hurried_journal_pages_max = 16 * journal_pages_max;
 constexpr const char* schema =
-    "CREATE TABLE records (key BLOB PRIMARY KEY, value BLOB) WITHOUT ROWID;"
-    "CREATE TABLE entries (place INTEGER PRIMARY KEY, value BLOB)";
-
-ByteView bytes_of(std::string_view text) {
-    return {reinterpret_cast<const std::uint8_t*>(text.data()), text.size()};
-}
-
-std::uint64_t place_of(std::string_view key) {
-    return checksum(bytes_of(key), 0);
-}
+    "CREATE TABLE IF NOT EXISTS records (key BLOB PRIMARY KEY, value BLOB) WITHOUT ROWID;"
+    "CREATE TABLE IF NOT EXISTS entries (place INTEGER PRIMARY KEY, value BLOB);"
+    "CREATE TABLE IF NOT EXISTS strays (place INTEGER PRIMARY KEY, value BLOB);"
+    "CREATE TABLE IF NOT EXISTS tail (place INTEGER PRIMARY KEY, value BLOB)";
 
 // Gives what `read` gives, or nothing if it keeps meeting damage.
 template <typename Read>
@@ -51,11 +46,16 @@ std::invoke_result_t<Read> unless_damaged(const Read& read) {
 
 }  // namespace
 
-std::uint64_t record_checksum(std::string_view key, ByteView value) {
-    return checksum(value, place_of(key));
+std::uint64_t place_of_record(std::string_view key) {
+    return checksum(bytes_of_key(key), 0);
 }
 
-Database::Database(const std::filesystem::path& file, Connection::Access access) : connection_(file, access) {
+std::uint64_t record_checksum(std::string_view key, ByteView value) {
+    return checksum(value, place_of_record(key));
+}
+
+Database::Database(const std::filesystem::path& file, Connection::Access access)
+    : file_(file), connection_(file, access) {
     connection_.execute(settings);
 }
 
@@ -67,7 +67,7 @@ void Database::create(const std::filesystem::path& file, const std::function<voi
         // The caller uses the file only once it is whole, so it needs no journal yet.
         database.connection_.execute("PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF");
         database.connection_.execute(schema);
-        database.commit([&] { fill(database); });
+        database.commit(database.connection_, [&] { fill(database); });
         database.connection_.execute("PRAGMA journal_mode = WAL");
     }
     created.sync();
@@ -76,14 +76,30 @@ void Database::create(const std::filesystem::path& file, const std::function<voi
 std::optional<Seal> Database::read_seal() {
     return unless_damaged([&] {
         Query query = connection_.query("SELECT value FROM records WHERE key = ?");
-        return query.bind(bytes_of(seal_key)).step() ? decode_seal(query.bytes_at(0)) : std::nullopt;
+        return query.bind(bytes_of_key(seal_key)).step() ? decode_seal(query.bytes_at(0)) : std::nullopt;
     });
 }
 
 std::optional<Bytes> Database::read_entry(LogIndex index) {
+    struct Row {
+        bool exists = false;
+        std::optional<Bytes> value;
+    };
+    const auto row_of = [&](std::string_view statement) {
+        return unless_damaged([&]() -> Row {
+            Query query = connection_.query(statement);
+            return query.bind(index).step() ? Row{true, without_checksum(query.bytes_at(0), index)} : Row{};
+        });
+    };
+    const Row stray = row_of("SELECT value FROM strays WHERE place = ?");
+    return stray.exists ? stray.value : row_of("SELECT value FROM entries WHERE place = ?").value;
+}
+
+Bytes Database::read_tail() {
     return unless_damaged([&] {
-        Query query = connection_.query("SELECT value FROM entries WHERE place = ?");
-        return query.bind(index).step() ? without_checksum(query.bytes_at(0), index) : std::nullopt;
+        Query query = connection_.query("SELECT value FROM tail");
+        const ByteView value = query.step() ? query.bytes_at(0) : ByteView{};
+        return Bytes{value.begin(), value.end()};
     });
 }
 
@@ -97,7 +113,7 @@ Recovered Database::read_records() {
             if (key == seal_key) {
                 continue;
             }
-            if (std::optional<Bytes> value = without_checksum(query.bytes_at(1), place_of(key))) {
+            if (std::optional<Bytes> value = without_checksum(query.bytes_at(1), place_of_record(key))) {
                 found.records.emplace(std::move(key), std::move(*value));
             } else {
                 found.damaged = true;
@@ -112,9 +128,10 @@ Recovered Database::read_records() {
 // No second try: a page that has failed SQLite's checks can pass them once it is cached.
 bool Database::is_well_formed(Extent extent) {
     try {
-        Query query = connection_.query(extent == Extent::records ? "PRAGMA integrity_check(records)"
-                                                                  : "PRAGMA integrity_check(1)");
-        return query.step() && std::ranges::equal(query.bytes_at(0), bytes_of("ok"));
+        constexpr std::array checks{"PRAGMA integrity_check(records)", "PRAGMA integrity_check(tail)",
+                                    "PRAGMA integrity_check(1)"};
+        Query query = connection_.query(checks.at(static_cast<std::size_t>(extent)));
+        return query.step() && std::ranges::equal(query.bytes_at(0), bytes_of_key("ok"));
     } catch (const SqliteError& error) {
         if (!error.is_damage()) {
             throw;
@@ -128,31 +145,87 @@ void Database::empty_journal() {
 }
 
 void Database::recycle_long_journal(bool is_hurried) {
-    if (connection_.journal_pages() >= (is_hurried ? hurried_journal_pages_max : journal_pages_max)) {
+    if (journal_pages_ >= (is_hurried ? hurried_journal_pages_max : journal_pages_max)) {
         checkpoint("PRAGMA wal_checkpoint(RESTART)");
     }
 }
 
 void Database::checkpoint(std::string_view statement) {
+    journal_pages_ = 0;
     Query query = connection_.query(statement);
     if (!query.step() || query.number_at(0) != 0) {
         throw SqliteError("a reader held the checkpoint up", SqliteError::Kind::passing);
     }
 }
 
-void Database::commit(const std::function<void()>& changes) {
+void Database::commit(Connection& connection, const std::function<void()>& changes) {
     try {
-        connection_.query("BEGIN IMMEDIATE").step();
+        connection.query("BEGIN IMMEDIATE").step();
         changes();
-        connection_.query("COMMIT").step();
+        connection.query("COMMIT").step();
     } catch (...) {
-        connection_.roll_back();
+        connection.roll_back();
         throw;
     }
+    journal_pages_ = connection.journal_pages();
+}
+
+void Database::fold(const WriteBatch& changes, const Seal& seal, bool avoids_damage) {
+    if (!may_append()) {
+        appender_.emplace(file_, Connection::Access::frugal).abandon();
+        appender_->execute(settings);
+    }
+    commit(connection_, [&] {
+        if (!may_append()) {
+            renew_tail();
+        }
+        for (const auto& [key, value] : changes.records) {
+            if (value) {
+                put_record(key, *value);
+            } else {
+                connection_.query("DELETE FROM records WHERE key = ?").bind(bytes_of_key(key)).step();
+            }
+        }
+        for (const auto& [index, entry] : changes.entries) {
+            if (avoids_damage) {
+                const Bytes stored = with_checksum(entry, index);
+                connection_.query("REPLACE INTO strays VALUES (?, ?)").bind(index).bind(stored).step();
+            } else {
+                connection_.query("DELETE FROM strays WHERE place = ?").bind(index).step();
+                put_entry(index, entry);
+            }
+        }
+        // SQLite writes past a key that is out of order, and does not notice.
+        if (!std::ranges::all_of(changes.entries, [&](const auto& entry) {
+                return read_entry(entry.first) == entry.second;
+            })) {
+            throw SqliteError("an entry is not where it was written", SqliteError::Kind::damage);
+        }
+        put_seal(seal);
+    });
+}
+
+// A checkpoint may tear a sector, and then needs all its pages from the journal. An append puts only its own
+// there, so that it fits one sector of the journal. This puts the others there beforehand.
+void Database::renew_tail() {
+    connection_.execute(schema);
+    connection_.query("INSERT OR IGNORE INTO tail VALUES (1, zeroblob(?))").bind(Tail::capacity).step();
+    if (!is_well_formed(Extent::tail)) {  // or it could lead into another table's pages
+        throw SqliteError("the tail is malformed", SqliteError::Kind::damage);
+    }
+    connection_.overwrite("tail", 0, Bytes(Tail::capacity));
+}
+
+void Database::append(std::size_t offset, ByteView frame) {
+    Connection& appender = appender_.value();
+    commit(appender, [&] {
+        appender.query("SELECT 1 FROM tail").step();  // only a statement notices a table that is new
+        appender.overwrite("tail", offset, frame);
+    });
 }
 
 void Database::put_row(std::string_view key, ByteView stored) {
-    connection_.query("REPLACE INTO records VALUES (?, ?)").bind(bytes_of(key)).bind(stored).step();
+    connection_.query("REPLACE INTO records VALUES (?, ?)").bind(bytes_of_key(key)).bind(stored).step();
 }
 
 void Database::put_seal(const Seal& seal) {
@@ -161,11 +234,7 @@ void Database::put_seal(const Seal& seal) {
 
 void Database::put_record(std::string_view key, ByteView value) {
     require(key != seal_key, "a record has a name");
-    put_row(key, with_checksum(value, place_of(key)));
-}
-
-void Database::erase_record(std::string_view key) {
-    connection_.query("DELETE FROM records WHERE key = ?").bind(bytes_of(key)).step();
+    put_row(key, with_checksum(value, place_of_record(key)));
 }
 
 void Database::put_entry(LogIndex index, ByteView entry) {

@@ -8,10 +8,11 @@
 
 namespace emberline {
 
+[[nodiscard]] std::uint64_t place_of_record(std::string_view key);
 [[nodiscard]] std::uint64_t record_checksum(std::string_view key, ByteView value);
 
-// One connection to the tables of records and entries. Reads give nothing for what is absent or damaged.
-// Other failures throw SqliteError.
+// The tables of records and entries, and the row of the tail. Reads give nothing for what is absent or
+// damaged. Other failures throw SqliteError.
 class Database {
 public:
     explicit Database(const std::filesystem::path& file,
@@ -23,9 +24,10 @@ public:
     [[nodiscard]] std::optional<Bytes> read_entry(LogIndex index);
     // Every sound record that can be reached. `damaged` says that it met others, or could not go on.
     [[nodiscard]] Recovered read_records();
+    [[nodiscard]] Bytes read_tail();
 
-    enum class Extent : std::uint8_t { records, whole_file };
     // Checksums do not cover SQLite's own structure, where a key out of order hides rows written later.
+    enum class Extent : std::uint8_t { records, tail, whole_file };
     [[nodiscard]] bool is_well_formed(Extent extent);
 
     // Writes all that the write-ahead log holds into the database, syncs that, and empties the log.
@@ -35,18 +37,28 @@ public:
     void recycle_long_journal(bool is_hurried);
     // Closing it will then write and remove nothing.
     void abandon() noexcept { connection_.abandon(); }
-    // Makes the changes whole or not at all, and returns once they are synced.
-    void commit(const std::function<void()>& changes);
+
+    // These two make their changes whole or not at all, and return once they are synced. The first makes the
+    // tail void. With `avoids_damage` its entries become strays, which have a table of their own.
+    void fold(const WriteBatch& changes, const Seal& seal, bool avoids_damage);
+    void append(std::size_t offset, ByteView frame);
+    // A journal must begin with a fold.
+    [[nodiscard]] bool may_append() const { return journal_pages_ > 0; }
+
     void put_seal(const Seal& seal);
     void put_record(std::string_view key, ByteView value);
-    void erase_record(std::string_view key);
     void put_entry(LogIndex index, ByteView entry);
 
 private:
     void checkpoint(std::string_view statement);
+    void commit(Connection& connection, const std::function<void()>& changes);
+    void renew_tail();
     void put_row(std::string_view key, ByteView stored);
 
+    std::filesystem::path file_;
+    int journal_pages_ = 0;  // 0 until this has made a commit to the present journal
     Connection connection_;
+    std::optional<Connection> appender_;
 };
 
 }  // namespace emberline

@@ -73,26 +73,6 @@ void File::give_to_folders_owner() const {
     }
 }
 
-void File::flag(int number, bool is_set) const {
-    struct flock range {
-        .l_type = static_cast<std::int16_t>(is_set ? F_RDLCK : F_UNLCK), .l_whence = SEEK_SET,
-        .l_start = number, .l_len = 1
-    };
-    if (::fcntl(descriptor_, F_OFD_SETLK, &range) != 0) {
-        fail("lock");
-    }
-}
-
-bool File::is_flagged(int number) const {
-    struct flock range {
-        .l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = number, .l_len = 1
-    };
-    if (::fcntl(descriptor_, F_OFD_GETLK, &range) != 0) {
-        fail("lock");
-    }
-    return range.l_type != F_UNLCK;
-}
-
 bool File::try_lock() const {
     if (::flock(descriptor_, LOCK_EX | LOCK_NB) == 0) {
         return true;

@@ -32,9 +32,6 @@ public:
     void give_to_folders_owner() const;
     // False if another open File holds the lock. It ends with this object or its process.
     [[nodiscard]] bool try_lock() const;
-    // A flag that every other open File of it sees. It needs no write, and ends as the lock does.
-    void flag(int number, bool is_set) const;
-    [[nodiscard]] bool is_flagged(int number) const;
 
 private:
     [[noreturn]] void fail(std::string_view action) const;

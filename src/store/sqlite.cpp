@@ -10,6 +10,7 @@ namespace {
 
 // A connection waits only while another recovers the write-ahead log, and a checkpoint for one entry's read.
 constexpr int busy_wait_ms = 2000;
+constexpr int sector_bytes_min = 512;
 
 [[noreturn]] void fail(sqlite3* handle) {
     const int system_cause = errno;  // sqlite3_system_errno() misses the failures of a commit
@@ -42,6 +43,28 @@ std::string uri_without_powersafe_overwrite(const std::filesystem::path& file) {
         uri += each == '%' || each == '?' || each == '#' ? fmt::format("%{:02x}", each) : std::string{each};
     }
     return uri + "?psow=0";
+}
+
+// Like unix-excl, but the database's sectors pass for no larger than a page. The journal's stay as they are.
+const char* frugal_vfs() {
+    static sqlite3_vfs* const usual = sqlite3_vfs_find("unix-excl");
+    static sqlite3_vfs frugal = *usual;
+    static const int code = [] {
+        frugal.zName = "emberline-frugal";
+        frugal.xOpen = [](sqlite3_vfs*, const char* name, sqlite3_file* file, int flags, int* out_flags) {
+            const int opening = usual->xOpen(usual, name, file, flags & ~SQLITE_OPEN_CREATE, out_flags);
+            if (opening == SQLITE_OK && (flags & SQLITE_OPEN_MAIN_DB) != 0) {
+                static const sqlite3_io_methods methods = [](sqlite3_io_methods usual_methods) {
+                    usual_methods.xSectorSize = [](sqlite3_file*) { return sector_bytes_min; };
+                    return usual_methods;
+                }(*file->pMethods);
+                file->pMethods = &methods;
+            }
+            return opening;
+        };
+        return sqlite3_vfs_register(&frugal, 0);
+    }();
+    return code == SQLITE_OK ? frugal.zName : usual->zName;
 }
 
 }  // namespace
@@ -86,10 +109,11 @@ Connection::Connection(const std::filesystem::path& file, Access access) : handl
     // unix-excl keeps the write-ahead log's index in this process's memory, so a read takes no file lock.
     // That needs a lock for writing. Without one, only a lone connection can do the same.
     const bool is_lone = access == Access::write_protected;
+    const char* const shared_vfs = access == Access::frugal ? frugal_vfs() : "unix-excl";
     const int code = sqlite3_open_v2(
         uri.c_str(), &handle,
         (is_lone ? SQLITE_OPEN_READONLY : SQLITE_OPEN_READWRITE) | SQLITE_OPEN_URI | SQLITE_OPEN_NOMUTEX,
-        is_lone ? "unix-none" : "unix-excl");
+        is_lone ? "unix-none" : shared_vfs);
     handle_.reset(handle);
     check(handle, code);
     if (is_lone) {
@@ -97,7 +121,7 @@ Connection::Connection(const std::filesystem::path& file, Access access) : handl
         execute("PRAGMA locking_mode = EXCLUSIVE");
     }
     // SQLite settles for reading if it may not write.
-    if (access == Access::shared && sqlite3_db_readonly(handle, "main") == 1) {
+    if (access <= Access::frugal && sqlite3_db_readonly(handle, "main") == 1) {
         throw SqliteError("it is write-protected", SqliteError::Kind::write_protected);
     }
     check(handle, sqlite3_busy_timeout(handle, busy_wait_ms));
@@ -128,6 +152,15 @@ Query Connection::query(std::string_view statement) {
         found = statements_.try_emplace(statement, compiled, sqlite3_finalize).first;
     }
     return Query{found->second.get()};
+}
+
+void Connection::overwrite(const char* table, std::size_t offset, ByteView bytes) {
+    sqlite3_blob* opened = nullptr;
+    errno = 0;
+    check(handle_.get(), sqlite3_blob_open(handle_.get(), "main", table, "value", 1, 1, &opened));
+    const std::unique_ptr<sqlite3_blob, int (*)(sqlite3_blob*)> blob{opened, sqlite3_blob_close};
+    check(handle_.get(),
+          sqlite3_blob_write(opened, bytes.data(), static_cast<int>(bytes.size()), static_cast<int>(offset)));
 }
 
 void Connection::roll_back() noexcept {

@@ -51,6 +51,7 @@ class Connection {
 public:
     enum class Access : std::uint8_t {
         shared,           // with this process's other connections
+        frugal,           // the same, but it journals a page without the others of its sector
         frozen,           // it only reads, ignores the write-ahead log, and needs the file to stay as it is
         write_protected,  // the same, but it reads the write-ahead log too, which must exist
     };
@@ -64,6 +65,8 @@ public:
     // `statement` must be a literal: it is compiled once, and found again by its text.
     [[nodiscard]] Query query(std::string_view statement);
     void roll_back() noexcept;
+    // Within a transaction. It changes those bytes of the `value` in the table's row 1, and only their pages.
+    void overwrite(const char* table, std::size_t offset, ByteView bytes);
     // The write-ahead log's length after this connection's last commit. It makes no checkpoint by itself,
     // since SQLite would drop that one's errors.
     [[nodiscard]] int journal_pages() const { return journal_pages_; }

@@ -25,7 +25,9 @@ constexpr const char* replacement_name = "replacement.db";  // a draft that is w
 constexpr const char* damaged_prefix = "damaged-";
 constexpr const char* seal_name = "seal";
 constexpr const char* probe_name = "probe";
-constexpr std::chrono::minutes check_interval{10};  // a check of a long log holds writes up for seconds
+constexpr std::chrono::minutes check_interval{10};
+// A slow card checks and rebuilds this much in a second. A month's log would hold writes up for minutes.
+constexpr std::uintmax_t short_file_bytes_max = std::uintmax_t{4} << 20U;
 // A console whose writes take over 4 s holds up the others, so past this the seal of a hurried write is left
 // to the kernel to sync.
 constexpr std::chrono::seconds commit_time_sealed_max{2};
@@ -77,21 +79,13 @@ bool sync_leftovers(const fs::path& folder) {
 // Opening reads the whole journal, and the reader must not wait for the card meanwhile.
 void read_ahead(const fs::path& folder) {
     constexpr std::size_t header_bytes = 4096;
-    constexpr std::size_t journal_bytes = std::size_t{2} << 20U;  // twice its usual limit
+    constexpr std::size_t journal_bytes = std::size_t{2} << 20U;  // twice its usual length
     try {
         std::ignore = File{folder / database_name, O_RDONLY}.read_at(0, header_bytes);
         std::ignore = File{folder / journal_name, O_RDONLY}.read_at(0, journal_bytes);
     } catch (const std::system_error& error) {
         spdlog::debug("{}", error.what());  // SQLite will meet it too
     }
-}
-
-std::uint64_t digest_of(const Records& records) {
-    std::uint64_t digest = 0;
-    for (const auto& [key, value] : records) {
-        digest += record_checksum(key, value);
-    }
-    return digest;
 }
 
 std::unique_ptr<Database> connect(const fs::path& file) {
@@ -137,6 +131,14 @@ Store::Store(const fs::path& folder, MeshId mesh, NodeId node, std::chrono::mill
 }
 
 Store::~Store() {
+    try {
+        if (footing_ == Footing::settled && tail_.commits() > 0) {
+            fold({}, seal_);  // so that any program can read the tables
+        }
+    } catch (const std::runtime_error& error) {
+        spdlog::debug("{}", error.what());
+        footing_ = Footing::stale;
+    }
     if (footing_ != Footing::settled) {
         close();  // otherwise SQLite moves the journal into the database, and removes it
     }
@@ -171,6 +173,8 @@ void Store::outwait_damage(std::chrono::milliseconds gap) {
 void Store::look_at_files() {
     seal_ = {.mesh = seal_.mesh, .node = seal_.node};
     records_.clear();
+    checksums_.clear();
+    tail_ = {};
     damage_.clear();
     write_protected_ = false;
     footing_ = Footing::damaged;
@@ -195,7 +199,6 @@ void Store::look_at_files() {
         seal_.commits = std::max(seal_.commits, copy->commits);
         seal_.highest_index = std::max(seal_.highest_index, copy->highest_index);
     }
-    seal_.records_digest = digest_of(records_);
     damage_pending_ = !damage_.empty();
     // The files may be sound, and mending them would then destroy them.
     write_protected_ = write_protected_ || (damage_pending_ && !card_answers);
@@ -291,19 +294,43 @@ void Store::inspect(Database& database) {
     }
     Recovered found = database.read_records();
     records_ = std::move(found.records);
+    seal_.records_digest = 0;
+    for (const auto& [key, value] : records_) {
+        seal_.records_digest += checksums_[place_of_record(key)] = record_checksum(key, value);
+    }
+    const bool has_all_records = saved && !found.damaged && saved->records_digest == seal_.records_digest;
+    const Bytes frames = saved ? database.read_tail() : Bytes{};
+    while (const auto batch = tail_.take(ByteView{frames}.subspan(tail_.bytes()), seal_.commits + 1)) {
+        remember(*batch);
+    }
     const std::optional<Seal>& copy = seal_copy_->newest();
-    if (!saved || found.damaged || saved->records_digest != digest_of(records_)) {
+    if (!has_all_records) {
         damage_ = fmt::format("{} has lost some of its records", database_name);
-    } else if (copy && copy->commits > saved->commits) {
-        damage_ =
-            fmt::format("{} has lost its last {} writes", database_name, copy->commits - saved->commits);
-    } else if (seal_copy_->may_hide_more_than(*saved)) {
+    } else if (copy && copy->commits > seal_.commits) {
+        damage_ = fmt::format("{} has lost its last {} writes", database_name, copy->commits - seal_.commits);
+    } else if (seal_copy_->may_hide_more_than(seal_)) {
         damage_ = fmt::format("its {} is unreadable, so {} may have lost writes", seal_name, database_name);
     }
 }
 
+bool Store::is_bulky(std::string_view key) const {
+    return std::ranges::any_of(bulky_prefixes_,
+                               [&](std::string_view prefix) { return key.starts_with(prefix); });
+}
+
+Recovered Store::hand_over(std::vector<std::string_view> bulky_prefixes) {
+    bulky_prefixes_ = std::move(bulky_prefixes);
+    Recovered all{std::exchange(records_, {}), damage_pending_};
+    std::ranges::copy_if(all.records, std::inserter(records_, records_.end()),
+                         [&](const auto& record) { return !is_bulky(record.first); });
+    return all;
+}
+
 std::optional<Bytes> Store::read_entry(LogIndex index) const {
     const std::scoped_lock lock{reader_mutex_};
+    if (const auto recent = tail_.changes().entries.find(index); recent != tail_.changes().entries.end()) {
+        return recent->second;
+    }
     std::optional<Bytes> entry;
     try {
         entry = reader_ ? reader_->read_entry(index) : std::nullopt;
@@ -316,14 +343,18 @@ std::optional<Bytes> Store::read_entry(LogIndex index) const {
     return entry;
 }
 
-// An entry that is gone may be a sign of worse, which a refill would write into.
+bool Store::is_long() const {
+    return fs::file_size(folder_ / database_name) > short_file_bytes_max;
+}
+
+// An entry that is gone may be a sign of worse. A long log is not searched for that, and folds avoid it.
 bool Store::fails_check() {
     const auto now = std::chrono::steady_clock::now();
     if (now < next_check_ || !read_missed_.exchange(false)) {
         return false;
     }
     next_check_ = now + check_interval;
-    return !writer_->is_well_formed(Database::Extent::whole_file);
+    return !is_long() && !writer_->is_well_formed(Database::Extent::whole_file);
 }
 
 void Store::write(const WriteBatch& batch) {
@@ -442,7 +473,8 @@ void Store::reopen() {
     }
     footing_ = Footing::stale;
     const std::optional<Seal> saved = writer_->read_seal();
-    footing_ = saved && saved->commits >= seal_.commits ? Footing::unsettled : Footing::damaged;
+    footing_ =
+        saved && saved->commits + tail_.commits() >= seal_.commits ? Footing::unsettled : Footing::damaged;
 }
 
 // A checkpoint writes everything afresh, so that no commit lies behind a hole in the journal. The emptied
@@ -462,32 +494,16 @@ void Store::settle() {
 void Store::commit(const WriteBatch& batch) {
     // First, so that this write also bears the sync that starts the journal over.
     writer_->recycle_long_journal(batch.is_hurried);
-    Seal next = seal_;
-    next.format = disk_format_version;
-    ++next.commits;
     const auto began = std::chrono::steady_clock::now();
-    writer_->commit([&] {
-        for (const auto& [key, value] : batch.records) {
-            if (const auto old = records_.find(key); old != records_.end()) {
-                next.records_digest -= record_checksum(key, old->second);
-            }
-            next.records_digest += value ? record_checksum(key, *value) : 0;
-            value ? writer_->put_record(key, *value) : writer_->erase_record(key);
-        }
-        for (const auto& [index, entry] : batch.entries) {
-            writer_->put_entry(index, entry);
-            next.highest_index = std::max(next.highest_index, index);
-        }
-        writer_->put_seal(next);
-    });
-    for (const auto& [key, value] : batch.records) {
-        if (value) {
-            records_.insert_or_assign(key, *value);
-        } else {
-            records_.erase(key);
-        }
+    const std::uint64_t number = seal_.commits + 1;
+    if (const auto frame = writer_->may_append() ? tail_.frame_of(batch, number) : std::nullopt) {
+        writer_->append(tail_.bytes(), *frame);
+        const std::scoped_lock lock{reader_mutex_};
+        require(tail_.take(*frame, number).has_value(), "a frame reads as it was written");
+    } else {
+        fold(batch, seal_after(batch));
     }
-    seal_ = next;
+    remember(batch);
     damage_pending_ = false;
     // After the commit, so that it never leads.
     if (!batch.is_hurried || std::chrono::steady_clock::now() - began < commit_time_sealed_max) {
@@ -496,6 +512,52 @@ void Store::commit(const WriteBatch& batch) {
         seal_copy_->write(seal_);
     }
     require_files();
+}
+
+void Store::fold(const WriteBatch& batch, const Seal& seal) {
+    WriteBatch changes = tail_.changes();
+    add_changes(changes, batch);
+    try {
+        writer_->fold(changes, seal, false);
+    } catch (const SqliteError& error) {
+        if (!error.is_damage() || !is_long()) {
+            throw;
+        }
+        spdlog::debug("writing around damage in {}: {}", database_name, error.what());
+        writer_->fold(changes, seal, true);
+    }
+    const std::scoped_lock lock{reader_mutex_};
+    tail_ = {};
+}
+
+Seal Store::seal_after(const WriteBatch& batch) const {
+    Seal next = seal_;
+    next.format = disk_format_version;
+    ++next.commits;
+    for (const auto& [key, value] : batch.records) {
+        const auto old = checksums_.find(place_of_record(key));
+        next.records_digest -= old != checksums_.end() ? old->second : 0;
+        next.records_digest += value ? record_checksum(key, *value) : 0;
+    }
+    if (!batch.entries.empty()) {
+        next.highest_index = std::max(next.highest_index, batch.entries.rbegin()->first);
+    }
+    return next;
+}
+
+void Store::remember(const WriteBatch& batch) {
+    seal_ = seal_after(batch);
+    for (const auto& [key, value] : batch.records) {
+        if (!value) {
+            checksums_.erase(place_of_record(key));
+            records_.erase(key);
+            continue;
+        }
+        checksums_[place_of_record(key)] = record_checksum(key, *value);
+        if (!is_bulky(key)) {
+            records_[key] = *value;
+        }
+    }
 }
 
 // SQLite cannot write past a damaged page, so what is sound moves to a new file. The first file is made
@@ -533,17 +595,33 @@ void Store::put_replacement_in_place() {
     sync_folder(folder_);
 }
 
+// With the bulky ones that are still sound.
+Records Store::all_records() const {
+    Records all = writer_ && !bulky_prefixes_.empty() ? writer_->read_records().records : Records{};
+    for (const auto& [key, value] : tail_.changes().records) {
+        all[key] = value.value_or(Bytes{});
+    }
+    std::erase_if(all, [&](const auto& record) {
+        const auto known = checksums_.find(place_of_record(record.first));
+        return known == checksums_.end() || known->second != record_checksum(record.first, record.second);
+    });
+    all.insert(records_.begin(), records_.end());
+    return all;
+}
+
 void Store::copy_sound_rows(Database& to) {
     // Damage must show again at the next boot unless a commit comes first, and a missing seal shows it.
     if (!damage_pending_) {
         to.put_seal(seal_);
     }
-    for (const auto& [key, value] : records_) {
+    for (const auto& [key, value] : all_records()) {
         to.put_record(key, value);
     }
     // Each entry is looked up alone, so that a damaged page costs only those beneath it.
     const auto copy = [&](LogIndex index) {
-        const std::optional<Bytes> entry = writer_ ? writer_->read_entry(index) : read_entry(index);
+        const std::optional<Bytes> entry = writer_ && !tail_.changes().entries.contains(index)
+                                               ? writer_->read_entry(index)
+                                               : read_entry(index);
         if (entry) {
             to.put_entry(index, *entry);
         }

@@ -10,6 +10,7 @@
 
 #include "core/port/disk.h"
 #include "store/seal_file.h"
+#include "store/tail.h"
 
 namespace emberline {
 
@@ -49,6 +50,10 @@ public:
     [[nodiscard]] bool has_failed() const { return has_failed_; }
     // The records as they are now. It belongs to the writing thread.
     [[nodiscard]] Recovered recover() const { return {records_, damage_pending_}; }
+    // The same, once. The records under these prefixes grow with the log, so from now on the store
+    // keeps only their checksums, and recover() leaves them out. If the card loses one, the next start finds
+    // damage.
+    [[nodiscard]] Recovered hand_over(std::vector<std::string_view> bulky_prefixes);
 
     [[nodiscard]] std::optional<Bytes> read_entry(LogIndex index) const override;
     // Returns once the batch is synced. Otherwise it throws std::runtime_error, which names the cause, and
@@ -74,6 +79,7 @@ private:
     void check_owner(const Seal& seal) const;
     void inspect(Database& database);
     void require_files() const;
+    [[nodiscard]] bool is_long() const;
     [[nodiscard]] bool fails_check();
     void attempt(const std::function<void()>& writing);
     void regain_footing();
@@ -82,14 +88,21 @@ private:
     void reopen();
     void settle();
     void commit(const WriteBatch& batch);
+    void fold(const WriteBatch& batch, const Seal& seal);
+    [[nodiscard]] Seal seal_after(const WriteBatch& batch) const;
+    void remember(const WriteBatch& batch);
+    [[nodiscard]] bool is_bulky(std::string_view key) const;
     void make_replacement();
     void put_replacement_in_place();
+    [[nodiscard]] Records all_records() const;
     void copy_sound_rows(Database& to);
 
     std::filesystem::path folder_;
     File lock_;
     Seal seal_;  // of the last commit, like the records
     Records records_;
+    std::map<std::uint64_t, std::uint64_t> checksums_;  // of all records, by their places
+    std::vector<std::string_view> bulky_prefixes_;
     std::optional<SealFile> seal_copy_;
     std::string damage_;
     bool damage_pending_ = false;  // no commit has yet saved the node's answer to the damage
@@ -102,6 +115,7 @@ private:
     // Never held over a write or a sync.
     mutable std::mutex reader_mutex_;
     std::unique_ptr<Database> reader_;  // absent while there is no usable file
+    Tail tail_;                         // the writer changes it only under that mutex
     // Those that the connections have open. It is under the reader's mutex too.
     std::map<std::filesystem::path, std::optional<FileId>> open_files_;
 };

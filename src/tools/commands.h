@@ -9,6 +9,7 @@ namespace emberline {
 void add_plan_command(Command program);
 void add_provision_command(Command program);
 void add_revoke_command(Command program);
+void add_new_incident_command(Command program);
 void add_go_on_command(Command program);
 void add_successor_command(Command program);
 

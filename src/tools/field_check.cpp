@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "daemon/api/command_goal.h"
-
 namespace emberline {
 
 std::set<NodeId> listed_units(const OrderDeskOptions& options, const OrderDesk& desk) {
@@ -14,26 +12,15 @@ std::set<NodeId> listed_units(const OrderDeskOptions& options, const OrderDesk& 
     return units;
 }
 
-std::optional<std::set<NodeId>> take_census(const OrderDeskOptions& options, const OrderDesk& desk,
-                                            Output& output) {
-    using std::chrono::seconds;
-    const seconds patience =
-        std::chrono::floor<seconds>(std::min<std::chrono::duration<double>>(desk.time_left(), patience_max));
-    output.progress(0, "asking which units are in the field");
-    const auto began = std::chrono::steady_clock::now();
-    const std::vector<nlohmann::json> rows =
-        options.node.ask_lines(fmt::format("/v1/nodes?wait=true&stale=true&timeout_s={}", patience.count()),
-                               patience + answer_patience);
-    if (std::chrono::steady_clock::now() - began >= patience) {
-        return std::nullopt;
-    }
-    std::set<NodeId> units = listed_units(options, desk);
-    for (const nlohmann::json& row : rows) {
-        if (!row.at("heard_age_s").is_null()) {
-            units.insert(row.at("node").get<NodeId>());
-        }
-    }
-    return units;
+std::optional<std::set<NodeId>> call_roll(const OrderDeskOptions& options, OrderDesk& desk, Output& output,
+                                          const std::function<bool()>& is_ready) {
+    nlohmann::json roll = options.node.ask("POST", "/v1/roll-call");
+    const auto has_ended = [&] {
+        roll = options.node.ask("GET", "/v1/roll-call");
+        return is_ready() && !roll.at("answered").is_null();
+    };
+    return desk.wait_until(has_ended, output) ? std::optional{roll.at("answered").get<std::set<NodeId>>()}
+                                              : std::nullopt;
 }
 
 std::vector<NodeId> note_strangers(const std::set<NodeId>& units, Register& known) {

@@ -7,9 +7,11 @@ namespace emberline {
 
 // Those that vote, or are on the console's roster.
 [[nodiscard]] std::set<NodeId> listed_units(const OrderDeskOptions& options, const OrderDesk& desk);
-// Those, and all that answer a census. Nothing if it does not end in time.
-[[nodiscard]] std::optional<std::set<NodeId>> take_census(const OrderDeskOptions& options,
-                                                          const OrderDesk& desk, Output& output);
+// Those that answer a census which is called from now on. It also waits for `is_ready`, which it calls all
+// the while. Nothing if time runs out.
+[[nodiscard]] std::optional<std::set<NodeId>> call_roll(
+    const OrderDeskOptions& options, OrderDesk& desk, Output& output,
+    const std::function<bool()>& is_ready = [] { return true; });
 // Gives the register the units that it lacks, so that no key leaves them out.
 std::vector<NodeId> note_strangers(const std::set<NodeId>& units, Register& known);
 // Reads every entry at the console, which thereby finds and refills the damaged ones. False if time runs

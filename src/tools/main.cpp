@@ -10,6 +10,7 @@ void add_commands(Command program) {
     add_provision_command(program);
     add_unit_commands(program);
     add_revoke_command(program);
+    add_new_incident_command(program);
     add_go_on_command(program);
     add_successor_command(program);
     add_sim_command(program);

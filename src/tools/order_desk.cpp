@@ -48,15 +48,45 @@ OrderDesk::OrderDesk(const OrderDeskOptions& options) : options_(options) {
     }
 }
 
+ApiReply OrderDesk::post(const Bytes& signed_order, std::string_view query) const {
+    return call_node(options_.node.address(), {.method = "POST",
+                                               .target = fmt::format("/v1/orders{}", query),
+                                               .body = {signed_order.begin(), signed_order.end()},
+                                               .patience = answer_patience});
+}
+
 void OrderDesk::hand_over(const Bytes& signed_order) {
-    const ApiReply reply =
-        call_node(options_.node.address(), {.method = "POST",
-                                            .target = "/v1/orders",
-                                            .body = {signed_order.begin(), signed_order.end()},
-                                            .patience = answer_patience});
-    if (!reply.ok()) {
+    if (const ApiReply reply = post(signed_order); !reply.ok()) {
         fail_with(reply);
     }
+}
+
+History OrderDesk::draft_history() const {
+    const Bytes fields =
+        bytes_from_hex(options_.node.ask("GET", "/v1/next-history").at("draft").get<std::string>());
+    BitReader in{fields};
+    History draft = read_history(in);
+    if (!in.ok()) {
+        throw InputError("that node's answer is no draft of a history");
+    }
+    return draft;
+}
+
+std::optional<std::string> OrderDesk::begin_history(const History& history, std::span<const Bytes> enclosed) {
+    for (const Bytes& record : enclosed) {
+        if (const ApiReply reply = post(record, "?enclose"); !reply.ok()) {
+            fail_with(reply);
+        }
+    }
+    const ApiReply reply = post(history.signed_record);
+    if (!reply.ok() && !reply.is_refusal("order_refused")) {
+        fail_with(reply);
+    }
+    return reply.ok() ? std::nullopt : std::optional{reply.problem()};
+}
+
+void OrderDesk::renew_evidence() const {
+    std::ignore = options_.node.ask("POST", "/v1/renew-evidence");
 }
 
 std::chrono::duration<double> OrderDesk::time_left() const {
@@ -129,6 +159,15 @@ void OrderDesk::inform(Register& known, const MeshRecords& records) const {
         confirm_orders(known.history);
     }
     learn(records, known);
+}
+
+MeshRecords OrderDesk::update_register() const {
+    const RegisterLock lock{options_.folder};
+    MeshRecords told = records();
+    Register known = lock.read();
+    inform(known, told);
+    lock.write(known);
+    return told;
 }
 
 bool OrderDesk::see_through(AdminHistory& history, bool with_key, Output& output) {

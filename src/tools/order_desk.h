@@ -27,6 +27,13 @@ public:
     // The node's, as last seen.
     [[nodiscard]] const nlohmann::json& status() const { return status_; }
     void hand_over(const Bytes& signed_order);
+    // The history that the node would begin now, to be completed and signed.
+    [[nodiscard]] History draft_history() const;
+    // Gives the node's reason if it refuses.
+    [[nodiscard]] std::optional<std::string> begin_history(const History& history,
+                                                           std::span<const Bytes> enclosed);
+    // Makes an idle order move, so that a later status shows whether it works.
+    void renew_evidence() const;
     // Of the timeout, which all waits share.
     [[nodiscard]] std::chrono::duration<double> time_left() const;
     // Calls `step` a few times a second with a fresh status, until it gives true. False if time runs out.
@@ -38,11 +45,15 @@ public:
     [[nodiscard]] MeshRecords records() const;
     // Tells the register what the mesh has taken. Throws InputError if it lacks one of the mesh's orders.
     void inform(Register& known, const MeshRecords& records) const;
+    // The same to the register in its folder. Gives the records that it was told.
+    MeshRecords update_register() const;
     // Hands the open orders over until the mesh has them all, and if `with_key`, their pages until it has the
     // key. Others may sign more meanwhile, and `history` follows those. False if time runs out.
     bool see_through(AdminHistory& history, bool with_key, Output& output);
 
 private:
+    [[nodiscard]] ApiReply post(const Bytes& signed_order, std::string_view query = "") const;
+
     const OrderDeskOptions& options_;
     std::chrono::steady_clock::time_point began_ = std::chrono::steady_clock::now();
     Register known_;

@@ -4,11 +4,11 @@
 
 #include "cli/frame/wording.h"
 #include "core/base/names.h"
-#include "field/forecast.h"
 #include "field/layouts.h"
 #include "field/site_map.h"
 #include "table/files.h"
 #include "tools/commands.h"
+#include "tools/forecast.h"
 
 namespace emberline {
 namespace {
@@ -19,6 +19,9 @@ constexpr double length_max_m = 100'000;  // past any radio's horizon
 constexpr double area_min_km2 = 0.0001;   // a yard
 constexpr double area_max_km2 = 100'000;
 constexpr std::size_t weak_points_shown = 10;
+constexpr std::size_t hops_wide_max = 150;
+constexpr double mean_neighbours_min = 8;
+constexpr std::size_t thin_hops_min = 6;  // across a few hops, few neighbours do no harm
 
 struct PlanOptions {
     fs::path site;
@@ -26,7 +29,26 @@ struct PlanOptions {
     std::optional<fs::path> map;
     std::optional<std::string> layout;
     FieldRecipe recipe;
+    bool skips_forecast = false;
 };
+
+bool is_too_thin(const Survey& survey) {
+    return survey.hops_wide >= thin_hops_min && survey.mean_neighbours() < mean_neighbours_min;
+}
+
+// Empty if there is to be one.
+std::string why_no_forecast(const PlanOptions& options, const Survey& survey) {
+    if (options.skips_forecast || options.layout) {
+        return "run `emberline plan` on this file again, with only its --range-m";
+    }
+    if (!survey.connected() || survey.hops_wide > hops_wide_max) {
+        return "mend the site first";
+    }
+    if (survey.units.size() > forecast_nodes_max || survey.links.size() > forecast_links_max) {
+        return fmt::format("it takes at most {} nodes and {} links", forecast_nodes_max, forecast_links_max);
+    }
+    return {};
+}
 
 void generate_site(const PlanOptions& options) {
     if (exists(options.site)) {
@@ -38,7 +60,7 @@ void generate_site(const PlanOptions& options) {
     write_site_plan({options.site, generate_field(recipe)});
 }
 
-nlohmann::json to_json(const Survey& survey, const Roster& site) {
+nlohmann::json to_json(const Survey& survey, const Roster& site, const std::optional<Forecast>& forecast) {
     nlohmann::json weak_points = nlohmann::json::array();
     for (const WeakPoint& point : survey.weak_points) {
         weak_points.push_back({{"node", point.node},
@@ -49,7 +71,8 @@ nlohmann::json to_json(const Survey& survey, const Roster& site) {
     for (const Neck& neck : survey.necks.value_or(std::vector<Neck>{})) {
         necks.push_back({{"nodes", neck.nodes}, {"behind", neck.behind}});
     }
-    const Forecast forecast = forecast_site(survey);
+    const auto or_null = [](const auto& value) { return value ? nlohmann::json(*value) : nlohmann::json{}; };
+    const nlohmann::json unknown;
     return {{"nodes", survey.units.size()},
             {"range_m", survey.range_m},
             {"links", survey.links.size()},
@@ -59,11 +82,12 @@ nlohmann::json to_json(const Survey& survey, const Roster& site) {
             {"cut_off", survey.cut_off},
             {"hops_wide", survey.hops_wide},
             {"forecast",
-             {{"light_wait_s", forecast.light_wait_s},
-              {"busy_wait_s", forecast.busy_wait_s},
-              {"commands_per_s", forecast.commands_per_s},
-              {"too_thin", forecast.is_too_thin},
-              {"too_wide", forecast.is_too_wide}}},
+             {{"light_wait_s", forecast ? or_null(forecast->light_wait_s) : unknown},
+              {"busy_wait_s", forecast ? or_null(forecast->busy_wait_s) : unknown},
+              {"commands_per_s", forecast ? nlohmann::json(forecast->commands_per_s) : unknown},
+              {"overloaded", forecast ? nlohmann::json(!forecast->busy_wait_s) : unknown},
+              {"too_thin", is_too_thin(survey)},
+              {"too_wide", survey.hops_wide > hops_wide_max}}},
             {"weak_points", weak_points},
             {"necks", necks},
             {"rely_on_consoles", survey.rely_on_consoles},
@@ -107,24 +131,16 @@ std::string describe_necks(const Survey& survey) {
 }
 
 std::string describe(const Forecast& forecast) {
-    std::string words = fmt::format(
-        "At 30% loss, expect commands to be everywhere within about {} s at light load, and {} s at ten a "
-        "second.\n"
-        "It should carry about {} commands a second.\n",
-        forecast.light_wait_s, forecast.busy_wait_s, forecast.commands_per_s);
-    if (forecast.is_too_thin) {
-        words += fmt::format(
-            "TOO THIN for those figures: with under {} neighbours, commands take longer, and two to ten "
-            "times the airtime. Add relays.\n",
-            mean_neighbours_min);
-    }
-    if (forecast.is_too_wide) {
-        words += fmt::format(
-            "TOO WIDE: past {} hops, commands can expire on their way, and faults stall the order for long. "
-            "Split the site, or join its consoles by IP links.\n",
-            hops_wide_max);
-    }
-    return words;
+    const auto wait = [](std::optional<int> wait_s) {
+        return wait_s ? fmt::format("commands are everywhere within about {} s", *wait_s)
+                      : "it is TOO SLOW, and commands can queue up. Add relays at its narrow places, or thin "
+                        "out "
+                        "its crowds";
+    };
+    return fmt::format(
+        "Simulated at 30% loss, it carries about {} commands a second.\nAt one a second, {}.\nAt ten a "
+        "second, {}.\n",
+        forecast.commands_per_s, wait(forecast.light_wait_s), wait(forecast.busy_wait_s));
 }
 
 std::string describe(const Survey& survey, const Roster& site) {
@@ -138,7 +154,18 @@ std::string describe(const Survey& survey, const Roster& site) {
             "NOT CONNECTED: it falls into {} pieces. Cut off: {}.\nThe largest piece is {} wide.\n",
             survey.pieces, listed(survey.cut_off), counted(survey.hops_wide, "hop"));
     }
-    words += describe(forecast_site(survey)) + describe_weak_points(survey, site) + describe_necks(survey);
+    if (is_too_thin(survey)) {
+        words += fmt::format(
+            "TOO THIN: with under {} neighbours, commands take two to ten times the airtime. Add relays.\n",
+            mean_neighbours_min);
+    }
+    if (survey.hops_wide > hops_wide_max) {
+        words += fmt::format(
+            "TOO WIDE: past {} hops, commands can expire on their way, and faults stall the order for long. "
+            "Split the site, or join its consoles by IP links.\n",
+            hops_wide_max);
+    }
+    words += describe_weak_points(survey, site) + describe_necks(survey);
     if (!survey.rely_on_consoles.empty()) {
         words += fmt::format("Cut off once the consoles drive away: {}.\n", listed(survey.rely_on_consoles));
     }
@@ -175,7 +202,16 @@ ExitCode run_plan(const PlanOptions& options, Output& output) {
         write_text_file(*options.map, draw_site_map(survey));
         words += fmt::format("Map: {}\n", printable(options.map->string()));
     }
-    output.result(to_json(survey, site), words);
+    std::optional<Forecast> forecast;
+    if (const std::string why = why_no_forecast(options, survey); !why.empty()) {
+        words += fmt::format("No forecast: {}.\n", why);
+    } else {
+        forecast = forecast_site(survey, [&](double fraction) {
+            output.progress(fraction, "simulating the site; --no-forecast skips this");
+        });
+        words += describe(*forecast);
+    }
+    output.result(to_json(survey, site, forecast), words);
     return survey.connected() ? ExitCode::ok : ExitCode::negative;
 }
 
@@ -191,6 +227,8 @@ void add_plan_command(Command program) {
         .required();
     command.option("--range-m", options.range_m, "How far a radio reaches").between(1, length_max_m);
     command.option("--map", options.map, "Draw the field into this SVG file");
+    command.flag("--no-forecast", options.skips_forecast,
+                 "Skip the simulation, which takes over a minute for 600 nodes");
 
     const Option generate = command.option("--generate", options.layout, "First write SITE, with this layout")
                                 .one_of({layout_names.begin(), layout_names.end()});

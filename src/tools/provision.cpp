@@ -6,8 +6,8 @@
 
 #include "cli/frame/wording.h"
 #include "core/base/names.h"
-#include "field/add_authority.h"
 #include "field/founders.h"
+#include "field/migrate/former_register.h"
 #include "modem/radio_profile.h"
 #include "scenario/command_lines.h"
 #include "tools/commands.h"
@@ -29,7 +29,6 @@ struct ProvisionOptions {
     bool adds_authority = false;
     bool demands_proof = false;
     bool rename = false;
-    bool unawaited = false;
 };
 
 std::string describe_founding(const Provisioned& done, const std::string& folder) {
@@ -69,6 +68,12 @@ std::string describe_extension(const Provisioned& done, const std::string& folde
             "again.\n",
             listed(done.replaced), folder);
     }
+    if (!done.replaced.empty() && done.registered == 2) {
+        words += fmt::format(
+            "In a mesh of two, the order stops with the old unit. Once that is off and the new one on, run "
+            "`emberline go-on --register {}` at the other.\n",
+            folder);
+    }
     if (is_change) {
         return words;
     }
@@ -79,15 +84,10 @@ std::string describe_extension(const Provisioned& done, const std::string& folde
             "bundle.\n",
             listed(done.skipped));
     }
-    if (done.added.empty() && done.replaced.empty() && done.pending.empty()) {
+    if (done.added.empty() && done.replaced.empty() && done.pending.empty() && done.to_install.empty()) {
         words += "Every node on the roster has its bundle already. For a new mesh, give a new --out.\n";
     }
     return words;
-}
-
-std::string describe_new_tokens(std::span<const NodeId> ids) {
-    return fmt::format("The folder had no bundle for {}. Their new ones have a new api-token.\n",
-                       listed(ids));
 }
 
 std::string describe_naming(const Provisioned& done, const Roster& roster) {
@@ -110,12 +110,13 @@ std::string describe_naming(const Provisioned& done, const Roster& roster) {
     }
     if (!done.to_install.empty()) {
         words += fmt::format(
-            "These consoles are of an earlier release, and may lack keys for some units' receipts: {}. "
-            "Install each one's bundle again, and restart its node.\n",
+            "These units are of an earlier release, and may lack keys: {}. Install each one's bundle again, "
+            "and restart its node. Its data folder stays. Back the register up again.\n",
             listed(done.to_install));
     }
     if (!done.new_tokens.empty()) {
-        words += describe_new_tokens(done.new_tokens);
+        words += fmt::format("The folder had no bundle for {}. Their new ones have a new api-token.\n",
+                             listed(done.new_tokens));
     }
     return words;
 }
@@ -135,19 +136,6 @@ std::string describe_change(const RosterChanged& changed) {
                         listed(changed.retired));
     }
     return words;
-}
-
-void tell_of_authority(const ProvisionOptions& options, const std::vector<NodeId>& missing, Output& output) {
-    const std::string folder = printable(options.desk.folder.string());
-    std::string words = fmt::format(
-        "The mesh in {0} has an authority key now, and each bundle there has its node's keys.\n"
-        "On each unit: sudo emberline install {0}/ID, and restart it. Its data folder stays.\n"
-        "Back up {0}/{1} again.\n",
-        folder, register_file);
-    if (!missing.empty()) {
-        words += describe_new_tokens(missing);
-    }
-    output.result({{"folder", options.desk.folder.string()}, {"missing", missing}}, words);
 }
 
 Dictionary dictionary_of(const ProvisionOptions& options) {
@@ -197,7 +185,7 @@ void require_all_awaited(const ProvisionOptions& options, const Roster& roster) 
         throw InputError(fmt::format(
             "the mesh must be told of {} first, or their zones would be confirmed without them: give a "
             "running console, by --data or --url. If the mesh has not begun, provision it anew, into another "
-            "folder. If neither can be done, add --unawaited, and command them by id until they answer",
+            "folder. If neither can be done, leave their zones out, and give them those later by --rename",
             listed(ids)));
     }
 }
@@ -254,8 +242,8 @@ ExitCode run_provision(const ProvisionOptions& options, Output& output) {
     const auto progress = [&output](std::size_t written, std::size_t total) {
         output.progress(static_cast<double>(written) / static_cast<double>(total), "writing bundles");
     };
-    const bool is_change =
-        !founding && (options.rename || !options.retire.empty() || options.desk.node.is_named());
+    const bool is_change = !founding && !options.adds_authority &&
+                           (options.rename || !options.retire.empty() || options.desk.node.is_named());
     RosterChanged changed;
     bool is_pending = false;
     const auto tell = [&](Provisioned done) {
@@ -288,10 +276,8 @@ ExitCode run_provision(const ProvisionOptions& options, Output& output) {
                 (is_change ? describe_change(changed) : "") + describe_naming(done, roster));
     };
     if (options.adds_authority) {
-        add_authority(roster, options.desk.folder, options.demands_proof, progress,
-                      [&](const std::set<NodeId>& missing) {
-                          tell_of_authority(options, {missing.begin(), missing.end()}, output);
-                      });
+        add_authority(roster, options.desk.folder, options.demands_proof);
+        extend_mesh({}, {}, options.desk.folder, progress, tell);
     } else if (founding) {
         Bundle mesh = draw_mesh(roster, options.not_founders, options.slowdown.value_or(1));
         mesh.config.dictionary = dictionary_of(options);
@@ -301,9 +287,7 @@ ExitCode run_provision(const ProvisionOptions& options, Output& output) {
         extend_mesh(roster, {}, options.desk.folder, progress, tell);
     } else {
         require_retired_rows_kept(roster, {}, read_register(options.desk.folder));
-        if (!options.unawaited) {
-            require_all_awaited(options, roster);
-        }
+        require_all_awaited(options, roster);
         extend_mesh(roster, options.replace, options.desk.folder, progress, tell);
     }
     return is_pending ? ExitCode::undecided : ExitCode::ok;
@@ -331,8 +315,6 @@ void add_provision_command(Command program) {
     const Option retire =
         command.option("--retire", options.retire, "Take these nodes off the roster, through a console")
             .excludes(replace);
-    command.flag("--unawaited", options.unawaited,
-                 "Add to zones with no console, though those are confirmed without a unit until it is on");
     command.option("--not-founders", options.not_founders, "Nodes that must not found the new mesh");
     command.option("--slowdown", options.slowdown, "Run the new mesh this many times slower, for slow radios")
         .between(1, slowdown_max);

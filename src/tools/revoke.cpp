@@ -94,7 +94,8 @@ Register sign(const RevokeOptions& options, const OrderDesk& desk, const std::ve
     // A key that was begun before more units were registered has no wraps for those.
     const bool has_begun_key = is_repeat && note.value("new_key_for", std::size_t{0}) == known.roles.size();
     change.new_key = (options.new_key && !has_begun_key) || has_lost_key(known.history, desk.status()) ||
-                     is_newest_key_too_low(known.history, desk) || !known.history.displaced.empty();
+                     is_newest_key_too_low(known.history, desk) || !known.history.displaced.empty() ||
+                     (known.history.pages.empty() && !desk.status().at("orders").at("displaced").empty());
     if (change.new_key || !change.revoked.empty()) {
         order_change(change, known.authority, known.roles, known.history);
         while (is_newest_key_too_low(known.history, desk)) {
@@ -161,8 +162,11 @@ std::string describe_still_in(const std::vector<NodeId>& nodes) {
 }
 
 std::string describe_update(const AdminHistory& history) {
-    std::string words = fmt::format("The register has the mesh's {}, and all its units and names.",
-                                    counted(history.confirmed, "order"));
+    std::string words = fmt::format(
+        "The register has the mesh's {}, and all units and names that the log has.\n"
+        "It LACKS any unit or spare that only the lost register knew, and that has not been on yet. Run this "
+        "again once such a unit is on, or give it a new bundle.",
+        counted(history.confirmed, "order"));
     if (const std::set<NodeId> again = voided_after(history, history.confirmed); !again.empty()) {
         words += fmt::format(
             "\nThe mesh lacks this register's order against {}, so those are STILL IN. Run `revoke` with "
@@ -182,6 +186,7 @@ bool await_records(std::chrono::steady_clock::time_point since, OrderDesk& desk,
     const auto has_them = [&] {
         const std::chrono::duration<double> passed =
             std::exchange(asked, std::chrono::steady_clock::now()) - since;
+        desk.renew_evidence();
         const nlohmann::json& age = desk.status().at("evidence_age_s");
         return desk.status().at("caught_up") == true && !age.is_null() &&
                age.get<double>() < passed.count() && desk.records().is_whole;
@@ -241,18 +246,50 @@ ExitCode update_register(const RevokeOptions& options, Output& output) {
     return ExitCode::ok;
 }
 
+// A seat may still be the replaced unit's, which the new key silences. Its replacement takes it only while
+// on.
+std::string obstacle_of_seats(const OrderDesk& desk, const std::set<NodeId>& answering) {
+    const auto voters = desk.status().at("voters").get<std::vector<NodeId>>();
+    const auto missing = desk.status().at("voters_missing").get<std::set<NodeId>>();
+    auto absent = desk.status().at("orders").at("displaced").get<std::set<NodeId>>();
+    std::erase_if(absent,
+                  [&](NodeId id) { return std::ranges::count(voters, id) == 0 || answering.contains(id); });
+    const auto stays = [&](NodeId id) { return !missing.contains(id) && !absent.contains(id); };
+    if (absent.empty() || 2 * std::ranges::count_if(voters, stays) > std::ssize(voters)) {
+        return {};
+    }
+    return fmt::format(
+        "A new key would stop the order, since the replacements of {} do not answer. Switch them on, and "
+        "keep "
+        "them on until each is a voter.",
+        listed(std::vector<NodeId>{absent.begin(), absent.end()}));
+}
+
 // The change of key silences whoever has no wrap, and takes their copies of the log with them. Gives what is
 // in its way, in words, or nothing.
 std::string prepare_key(const RevokeOptions& options, OrderDesk& desk, Output& output) {
-    const std::optional<std::set<NodeId>> census = take_census(options.desk, desk, output);
-    if (!census) {
-        return "The census of the units has not ended, and needs a longer --timeout.";
+    // A replacement that has just started can miss a call.
+    constexpr int calls_max = 3;
+    std::set<NodeId> answering;
+    for (int call = 0; call == 0 || (call < calls_max && !obstacle_of_seats(desk, answering).empty());
+         ++call) {
+        std::optional<std::set<NodeId>> answered = call_roll(options.desk, desk, output);
+        if (!answered) {
+            return "The census of the units has not ended, and needs a longer --timeout.";
+        }
+        answering.merge(*answered);
+    }
+    std::set<NodeId> units = listed_units(options.desk, desk);
+    for (const nlohmann::json& row : options.desk.node.ask_lines("/v1/nodes?stale=true")) {
+        if (!row.at("heard_age_s").is_null()) {
+            units.insert(row.at("node").get<NodeId>());
+        }
     }
     Register known;
     {
         const RegisterLock lock{options.desk.folder};
         known = lock.read();
-        if (const std::vector<NodeId> strangers = note_strangers(*census, known); !strangers.empty()) {
+        if (const std::vector<NodeId> strangers = note_strangers(units, known); !strangers.empty()) {
             order_change({.new_key = true, .salt = fresh_number()}, known.authority, known.roles,
                          known.history);
             lock.write(known);
@@ -268,7 +305,7 @@ std::string prepare_key(const RevokeOptions& options, OrderDesk& desk, Output& o
         return "This console lacks some of the log's entries, and those that only the revoked hold would be "
                "lost. Use another console, or add --despite-gap.";
     }
-    return {};
+    return obstacle_of_seats(desk, answering);
 }
 
 // While the console has the whole log, shutting others out cannot take the last copy of an entry.
@@ -297,7 +334,15 @@ bool carry_out(const RevokeOptions& options, OrderDesk& desk, AdminHistory& hist
         return true;
     }
     obstacle = prepare_key(options, desk, output);
-    return obstacle.empty() && desk.see_through(history, true, output);
+    if (obstacle.empty() && desk.see_through(history, true, output)) {
+        return true;
+    }
+    if (desk.status().at("voters").size() == 2 && !desk.status().at("orders").at("displaced").empty()) {
+        obstacle += (obstacle.empty() ? "" : " ");
+        obstacle +=
+            "In a mesh of two, a replaced voter keeps its seat: switch it off, and run `emberline go-on`.";
+    }
+    return false;
 }
 
 void confirm(const AdminHistory& carried_out, const RegisterLock& lock) {
@@ -346,6 +391,8 @@ ExitCode revoke(const RevokeOptions& options, Output& output) {
         history = at_signing.history;
         is_through = carry_out(options, desk, history, obstacle, output);
     }
+    const bool has_stopped =
+        is_through && !history.keys.empty() && !await_records(std::chrono::steady_clock::now(), desk, output);
     // Nobody can tell whether these are named for the old unit's sake, or the new one's.
     std::vector<NodeId> reissued = nodes;
     std::erase_if(reissued, [&](NodeId node) { return at_signing.history.revoked.contains(node); });
@@ -353,21 +400,24 @@ ExitCode revoke(const RevokeOptions& options, Output& output) {
     const std::vector<NodeId> still_in = nodes.empty() && !options.new_key
                                              ? units_with_spares(desk.records(), at_signing)
                                              : std::vector<NodeId>{};
-    const bool done = is_through && reissued.empty() && still_in.empty();
+    const bool done = is_through && !has_stopped && reissued.empty() && still_in.empty();
 
     const RegisterLock lock{options.desk.folder};
     if (is_through) {
         confirm(history, lock);
     }
     const std::string doubt = reissued.empty() ? describe_still_in(still_in) : describe_reissued(reissued);
-    const std::string words = done ? describe_done(options, history) : doubt;
+    const std::string stop = "The key has changed, but the order has not been seen to work since. " +
+                             printable(desk.status().value("summary", ""));
+    const std::string fault = has_stopped ? stop : doubt;
+    const std::string words = done ? describe_done(options, history) : fault;
     output.result({{"done", done},
                    {"revoked", revoked_ids(history)},
                    {"orders", history.orders.size()},
                    {"orders_in_force", desk.status().at("orders").at("count")},
                    {"key", desk.status().at("orders").at("key")}},
                   is_through ? words : describe_unfinished(history, desk.status(), obstacle));
-    if (!is_through) {
+    if (!is_through || has_stopped) {
         return ExitCode::undecided;
     }
     forget_begun(history, options.desk.folder);

@@ -41,15 +41,6 @@ bool restore_enrolments(OrderDesk& desk, const Register& known, Output& output) 
     return desk.wait_until(has_all, output);
 }
 
-MeshRecords update_register(const OrderDeskOptions& options, const OrderDesk& desk) {
-    const RegisterLock lock{options.folder};
-    MeshRecords records = desk.records();
-    Register known = lock.read();
-    desk.inform(known, records);
-    lock.write(known);
-    return records;
-}
-
 RosterChanged changes_after(std::size_t orders, const MeshRecords& records) {
     std::set<NodeId> renamed;
     std::set<NodeId> retired;
@@ -107,7 +98,7 @@ RosterChanged change_roster(const OrderDeskOptions& options, OrderDesk& desk, co
     if (!restore_enrolments(desk, desk.known(), output)) {
         give_up("The mesh lacks units that it once had.");
     }
-    RosterChanged changed = changes_after(before.orders.size(), update_register(options, desk));
+    RosterChanged changed = changes_after(before.orders.size(), desk.update_register());
     const auto is_retired = [&](NodeId voter) {
         return std::ranges::count(retire, voter) + std::ranges::count(changed.retired, voter) > 0;
     };
@@ -122,51 +113,8 @@ RosterChanged change_roster(const OrderDeskOptions& options, OrderDesk& desk, co
 
 bool enrol_returning_units(const OrderDeskOptions& options, OrderDesk& desk, Output& output) {
     const bool has_all = restore_enrolments(desk, read_register(options.folder), output);
-    update_register(options, desk);
+    desk.update_register();
     return has_all;
-}
-
-std::string restore_roster(OrderDesk& desk, Output& output) {
-    AdminHistory history = desk.known().history;
-    MeshRecords records;
-    const auto lacks_none = [&] {
-        records = desk.records();
-        return records.orders.size() >= history.orders.size() &&
-               lost_enrolments(records, desk.known()).empty();
-    };
-    const bool knows =
-        desk.wait_until([&] { return lacks_none() || desk.status().at("caught_up") == true; }, output);
-    // Enrolling a spare that is still in its drawer would end a unit that works.
-    if (const std::vector<NodeId> ids = units_with_spares(desk.records(), desk.known()); !ids.empty()) {
-        output.note(
-            fmt::format("The log lacks the replacements of {}. If one came on unknown to this register, the "
-                        "old unit counts again until the new one is started on an empty data folder.",
-                        listed(ids)));
-    }
-    if (lacks_none()) {
-        return {};
-    }
-    // Orders count in sequence, and one that changes the key needs all of `revoke`'s care.
-    if (newest_key(history) > records.orders.size()) {
-        return "it LACKS A REVOCATION or a change of key. At a console, run `emberline revoke` with no id, "
-               "and "
-               "then `emberline provision ROSTER --rename`.";
-    }
-    std::string obstacle;
-    try {
-        desk.require_carrier({});
-        if (knows && desk.see_through(history, false, output) &&
-            restore_enrolments(desk, desk.known(), output)) {
-            output.note("The changes of the roster that the log lacked are in force again.");
-            return {};
-        }
-    } catch (const InputError& refusal) {
-        obstacle = fmt::format(" ({})", refusal.what());
-    }
-    return fmt::format(
-        "it LACKS CHANGES OF THE ROSTER, so earlier units, names and zones hold again{}. At a console, run "
-        "`emberline provision ROSTER --rename`.",
-        obstacle);
 }
 
 }  // namespace emberline

@@ -22,8 +22,4 @@ struct RosterChanged {
 // Puts the retired ids that have new bundles back in their zones. False if time runs out.
 [[nodiscard]] bool enrol_returning_units(const OrderDeskOptions& options, OrderDesk& desk, Output& output);
 
-// After an order to go on: sends the register's records that the log lacks, if the desk's node can. Gives
-// what is left for the operator to do, in words, or nothing.
-[[nodiscard]] std::string restore_roster(OrderDesk& desk, Output& output);
-
 }  // namespace emberline

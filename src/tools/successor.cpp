@@ -11,6 +11,7 @@
 #include "field/naming.h"
 #include "field/provision.h"
 #include "tools/commands.h"
+#include "tools/in_force.h"
 
 namespace emberline {
 namespace {
@@ -30,12 +31,14 @@ struct SuccessorOptions {
 
 std::string warning(MeshId old_mesh, LogIndex entries) {
     return fmt::format(
-        "THIS ABANDONS MESH {0} FOR GOOD. Do it only if its voters are destroyed or wiped.\n"
+        "THIS ABANDONS MESH {0} FOR GOOD. Do it only if its register is stolen, or no node can fill a gap.\n"
+        "For lost voters, or a halt, use `emberline go-on`.\n"
         "  - The successor inherits this node's log, which ends at index {1}.\n"
         "  - ANY LATER COMMAND IS LOST, EVEN IF IT WAS ACCEPTED OR ACTED ON. Choose the node with the "
         "longest log.\n"
         "  - Old and new nodes cannot hear each other. Any old node left running keeps obeying the old "
         "mesh.\n"
+        "  - No unit keeps its wanted position, and no sector stays held.\n"
         "  - Every unit needs its new bundle and an empty data folder, and every application a new cursor.\n"
         "Nothing was done. To go ahead, repeat this with --abandon-mesh {0}",
         hex_name(old_mesh), entries);
@@ -49,6 +52,15 @@ std::string instructions(const Bundle& mesh, const fs::path& folder) {
         "On the founders at least, before starting: emberline log import {4}/{5} --bundle BUNDLE --data DATA",
         hex_name(mesh.config.mesh), hex_name(mesh.predecessor.value()), mesh.config.inheritance.entries,
         listed(founders_of(mesh.config)), printable(folder.string()), inherited_log_file);
+}
+
+std::string to_give_again(const InForce& in_force) {
+    const std::string lines = in_force.in_words(std::numeric_limits<std::size_t>::max());
+    return lines.empty()
+               ? ""
+               : "The successor begins a new incident, so no unit keeps a wanted position, and no sector "
+                 "is held.\nOnce it runs, give again those of these that are still wanted:\n" +
+                     lines;
 }
 
 struct Settings {
@@ -72,9 +84,11 @@ Settings settings_of(const NodeTarget& node) {
 }
 
 // Copies the chosen node's log, checking it, and makes it `mesh`'s inheritance, hashed for mesh `heir`.
-LogExtent inherit_log(const NodeTarget& node, Bundle& mesh, MeshId heir, LogExport& copy, Output& output) {
+LogExtent inherit_log(const NodeTarget& node, Bundle& mesh, MeshId heir, LogExport& copy, InForce& in_force,
+                      Output& output) {
     std::optional<LogChain> chain;
     std::vector<LogIndex> overridden;
+    const LogIndex began_at = log_extent(node).incident_began_at;
     const LogExtent extent = read_log(node, {.from = 1, .stale = true, .ends_at_damage = true}, output,
                                       [&](const LogLine& line, LogIndex newest) {
                                           if (!chain) {
@@ -88,6 +102,9 @@ LogExtent inherit_log(const NodeTarget& node, Bundle& mesh, MeshId heir, LogExpo
                                               overridden.push_back(line.entry.index);
                                           }
                                           copy.add(line, newest);
+                                          if (line.entry.index > began_at) {
+                                              in_force.add(line);
+                                          }
                                       });
     if (!chain && extent.known > 0 && extent.is_running) {
         throw InputError(
@@ -156,7 +173,8 @@ ExitCode start_successor(const SuccessorOptions& options, Output& output) {
     // A folder that holds a mesh gets no other, so only that one's hash is of use.
     const MeshId heir =
         holds_mesh(options.folder) ? read_register(options.folder).mesh.config.mesh : mesh.config.mesh;
-    const LogExtent extent = inherit_log(options.node, mesh, heir, copy, output);
+    InForce in_force{options.node};
+    const LogExtent extent = inherit_log(options.node, mesh, heir, copy, in_force, output);
     require_no_known_loss(options, mesh.config.inheritance.entries, extent.known);
     if (options.abandoned != hex_name(mesh.predecessor.value())) {
         throw CommandFailure(ExitCode::negative, warning(*mesh.predecessor, mesh.config.inheritance.entries));
@@ -182,8 +200,9 @@ ExitCode start_successor(const SuccessorOptions& options, Output& output) {
                    {"predecessor", hex_name(*mesh.predecessor)},
                    {"entries", mesh.config.inheritance.entries},
                    {"founders", founders_of(mesh.config)},
-                   {"log", options.folder / inherited_log_file}},
-                  instructions(mesh, options.folder));
+                   {"log", options.folder / inherited_log_file},
+                   {"give_again", in_force.document()}},
+                  to_give_again(in_force) + instructions(mesh, options.folder));
     return ExitCode::ok;
 }
 
@@ -192,7 +211,7 @@ ExitCode start_successor(const SuccessorOptions& options, Output& output) {
 void add_successor_command(Command program) {
     Command command = program.subcommand(
         {"successor",
-         "LAST RESORT: abandon a mesh whose voters are lost, and start a new one from one node's log.",
+         "LAST RESORT: abandon a mesh whose register is stolen, and start a new one from one node's log.",
          "emberline successor survivors.csv --data data/7 --out bundles-2"});
     auto& options = command.state<SuccessorOptions>();
     command.option("ROSTER", options.roster, "The units that will form the new mesh").required();

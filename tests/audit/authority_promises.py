@@ -7,7 +7,7 @@ from .log_promises import Findings, unless
 from .record import Event, size_on_air
 from .revoker import UNFINISHED
 
-SURELY_SIGNED_BYTES = 130  # "About 150", less a subject, a condition and an expiry.
+SURELY_SIGNED_BYTES = 115  # "About 135", less a subject, a condition and an expiry.
 ONE_FRAME_BYTES_MAX = 228
 
 
@@ -45,7 +45,7 @@ def proofs_reach_their_targets(history: History) -> Findings:
         required = history.commands.get(entry["command"], {}).get("require_proof")
         is_short, is_long = size_on_air(entry) <= SURELY_SIGNED_BYTES, entry["size"] > ONE_FRAME_BYTES_MAX
         signed = required or entry["zone"] or is_short or is_long
-        if signed or node in entry["targets"] or entry["proof"] == "signature":
+        if signed or node in history.reached(entry) or entry["proof"] == "signature":
             yield unless(entry["authenticated"], f"node {node} did not authenticate {entry}")
         elif entry["proof"] == "none" or node != entry["console"]:
             yield unless(not entry["authenticated"], f"node {node} authenticated {entry}")

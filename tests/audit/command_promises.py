@@ -1,17 +1,17 @@
 """The promises about what senders are told."""
 
 import itertools
-from collections import defaultdict
 from typing import Iterator
 
 from .history import History, by_time, grouped, precedes
-from .log_promises import SENT_FIELDS, Findings, unless, was_cancelled
+from .log_promises import SENT_FIELDS, Findings, unless
 from .plan import POINT, name_of, reason_of
 from .record import Event
 
-FINAL = ("accepted", "expired", "cancelled")
-DROPPED = ("expired", "cancelled", "in_doubt", "unsent")
+FINAL = ("accepted", "expired")
+DROPPED = ("expired", "in_doubt", "unsent")
 WAIT_ROUNDING_S = 1  # An entry tells its wait in whole seconds, rounded up.
+DOUBT_S = 1  # Between two givers, at most.
 RECEIPT_RANK = {"unknown": 0, "delivered": 1, "done": 2, "failed": 2, "cancelled": 2, "disputed": 3}
 
 
@@ -44,10 +44,9 @@ def later_answers(history: History) -> Iterator[tuple[str, Event, Event]]:
 
 
 def accepted_is_never_lost(history: History) -> Findings:
-    """A repeat alone does not keep a command, unless an urgent one had cancelled it."""
+    """A repeat alone does not keep a command."""
     logs = history.final_logs().values()
-    kept = [{entry["command"] for entry in log if entry["verdict"] != "repeat" or was_cancelled(history, entry)}
-            for log in logs]
+    kept = [{entry["command"] for entry in log if entry["verdict"] != "repeat"} for log in logs]
     for name in sorted({event["body"]["command"] for event in history.said("accepted")}):
         lacking = sum(name not in names for names in kept)
         yield unless(kept and not lacking, f"{name} was accepted, and {lacking} of {len(kept)} final logs lack it")
@@ -58,9 +57,7 @@ def accepted_has_its_place(history: History) -> Findings:
     first_accepted: dict[str, Event] = {}
     for event in history.statements:
         name, index = event["body"]["command"], event["body"]["index"]
-        if history.is_cancelled_retry(event["body"]):
-            yield unless(event["body"]["verdict"] == "overridden", f"{name} was told index {index}, which is a repeat")
-        elif index is not None:
+        if index is not None:
             yield unless(index == history.index_of.get(name), f"{name} was told index {index}, where it is not")
         if event["body"]["state"] == "accepted":
             first_accepted.setdefault(name, event)
@@ -77,7 +74,7 @@ def accepted_has_its_place(history: History) -> Findings:
 def dropped_is_never_delivered(history: History) -> Findings:
     """Only another console's try, or for `unsent` another copy, may send what the log lacked when this was asked."""
     first_said = {(event["node"], event["body"]["ticket"]): event["t"] for event in reversed(history.statements)}
-    for event in history.said("expired", "cancelled", "unsent"):
+    for event in history.said("expired", "unsent"):
         name, state = event["body"]["command"], event["body"]["state"]
         index = history.index_of.get(name)
         known = first_said[event["node"], event["body"]["ticket"]]
@@ -115,81 +112,53 @@ def final_states_stay(history: History) -> Findings:
             yield unless(after == before, f"{name} was {before}, and then {after}")
 
 
-def reached_by_newer_urgent(history: History, event: Event) -> set[int]:
-    """The units at which a retry has logged a newer urgent command of its console, which this must not follow."""
-    name, console = event["body"]["command"], event["node"]
-    asked = history.first_ask(name)
-    # Otherwise the older one goes first.
-    meanwhile = console, asked["began"], event["t"]
-    if not (history.rebooted(*meanwhile) or history.disk_changed(*meanwhile)):
-        return set()
-
-    def came_first(told: Event) -> bool:
-        began = history.first_ask(told["body"]["command"])["began"]
-        return bool(told["node"] == console and told["body"]["ticket"] < event["body"]["ticket"]
-                    and began < asked["began"] and not history.disk_changed(console, began))
-
-    older = {told["body"]["command"] for told in history.statements if precedes(told, asked) or came_first(told)}
-    newer = (other for other, command in history.commands.items()
-             if command["urgent"] and command["console"] == console and other in history.index_of
-             and other not in older | {name} and history.first_ask(other)["began"] <= event["t"]
-             and sum(ask["began"] <= event["t"] for ask in history.asks[other]) > 1)
-    return {unit for other in newer for unit in history.reached(history.log[history.index_of[other]])}
-
-
 def nothing_is_dropped_without_cause(history: History) -> Findings:
-    by_ticket = {(event["node"], event["body"]["ticket"]): event["body"]["command"] for event in history.statements}
-
-    def urgent_targets(event: Event) -> set[int]:
-        """Of the urgent commands that its console had been asked for by then."""
-        rivals = (other for other in history.commands.values() if other["urgent"] and other["console"] == event["node"])
-        return {target for rival in rivals for target in rival["targets"]
-                if rival["command"] in history.asks and history.first_ask(rival["command"])["began"] <= event["t"]}
-
-    def overtaken(event: Event, targets: list[int]) -> bool:
-        body, console = event["body"], event["node"]
-        command, began = history.commands[body["command"]], history.first_ask(body["command"])["began"]
-        if command["urgent"] or not targets:
-            rival = history.commands[by_ticket.get((console, body["cancelled_by"]), body["command"])]
-            lost = set(targets) & reached_by_newer_urgent(history, event)
-            # A command with a condition goes to all of its targets, or to none.
-            return bool(lost and rival["urgent"]) and (lost == set(targets) or command["if_quiet_since"] is not None)
-        taken = urgent_targets(event)
-        if body["cancelled_by"] is None:  # It has not been given up, or not yet.
-            return body["state"] not in DROPPED and set(targets) <= taken
-        if (console, body["cancelled_by"]) not in by_ticket:  # A crash, or a copy's end, hid the ticket from all.
-            hidden = history.rebooted(console, began, float("inf")) or history.disk_changed(console, event["began"])
-            return hidden and bool(set(command["targets"]) & taken)
-        rival = history.commands[by_ticket[console, body["cancelled_by"]]]
-        return bool(rival["urgent"] and set(rival["targets"]) & set(targets))
-
     for event in history.said(*DROPPED):
         body, console = event["body"], event["node"]
-        command, began = history.commands[body["command"]], history.asks_at(body["command"], console)[0]["began"]
-        expired = command["expiry_s"] and command["expiry_s"] <= history.longest_mesh_time_s(began, event["t"])
-        cancelled = overtaken(event, command["targets"])
-        perishable = command["expiry_s"] or (command["targets"] and not command["urgent"])
+        command, ask = history.commands[body["command"]], history.asks_at(body["command"], console)[0]
+        began, waited_s = ask["began"], history.longest_mesh_time_s(history.dated_from(ask), event["t"])
+        expired = command["expiry_s"] and command["expiry_s"] <= waited_s
         restarted = history.rebooted(console, began, event["t"])
-        retried = (expired or cancelled) and (len(history.asks[body["command"]]) > 1 or command["reuses"])
+        retried = expired and (len(history.asks[body["command"]]) > 1 or command["reuses"])
         # A disk that changed before the command was given is no cause alone. It may still be behind the log when
         # the console restarts, or when a copy has run, and then the console cannot tell what it has sent.
-        behind = history.disk_changed(console, until=event["t"]) and (
-            expired or cancelled or restarted or console in history.copied)
-        unproven = (perishable and restarted) or retried or behind or history.disk_changed(console, began, event["t"])
-        cause = {"expired": expired, "cancelled": cancelled}.get(body["state"], unproven)
+        behind = history.disk_changed(console, until=event["t"]) and (expired or restarted or console in history.copied)
+        perished = command["expiry_s"] and restarted
+        unproven = perished or retried or behind or history.disk_changed(console, began, event["t"])
+        cause = expired if body["state"] == "expired" else unproven
         yield unless(cause, f"{body['command']} is {body['state']} for no stated reason")
-    # `cancelled_by` names only the last of several urgent commands.
-    taken_from: dict[tuple[int, int], set[int]] = defaultdict(set)
+
+
+def was_old_news(history: History, rival: Event, entry: Event) -> bool:
+    """Whether the entry's console had the rival well before it was asked, and met no fault until it had sent it."""
+    ask = history.asks_at(entry["command"], entry["console"])[0]
+    had_it = [status["began"] for status in history.all("status")
+              if status["node"] == ask["node"] and status["delivered"] >= rival["index"] and status["caught_up"]
+              and status["t"] + DOUBT_S < history.dated_from(ask)]
+    sent = min(event["t"] for event in history.all("entry") if event["entry"]["index"] == entry["index"])
+    harms = history.all("fault") + history.all("disk") + history.all("boot")
+    return bool(had_it) and not any(harm["node"] == ask["node"] and max(had_it) < harm["t"] < sent for harm in harms)
+
+
+def only_what_may_be_later_supersedes(history: History) -> Findings:
+    """These commands have no topic, so only an urgent one can."""
+    for index, entry in history.log.items():
+        for unit in history.superseded[index]:
+            rivals = (rival for place, rival in history.counted.items() if place < index and rival["urgent"]
+                      and unit in history.standing(rival) and not was_old_news(history, rival, entry))
+            yield unless(any(rivals), f"entry {index} is superseded at node {unit} for no stated reason")
+
+
+def whoever_loses_is_told(history: History) -> Findings:
     for event in history.statements:
-        for ticket in event["body"]["overtook"] if event["body"]["urgent"] else []:
-            taken_from[event["node"], ticket] |= {receipt["target"] for receipt in event["body"]["receipts"]}
-    for event in history.statements:
-        if withdrawn := [each["target"] for each in event["body"]["receipts"] if each["state"] == "cancelled"]:
-            taken = set() if event["body"]["urgent"] else taken_from[event["node"], event["body"]["ticket"]]
-            cause = overtaken(event, withdrawn) or set(withdrawn) <= taken
-            if not event["body"]["urgent"] and history.disk_changed(event["node"], until=event["t"]):
-                cause = cause or set(withdrawn) <= urgent_targets(event)  # Another disk had the urgent ticket.
-            yield unless(cause, f"{event['body']['command']} is cancelled for {withdrawn} for no stated reason")
+        body = event["body"]
+        lost = {receipt["target"] for receipt in body["receipts"] if receipt["state"] == "cancelled"}
+        if lost or (body["superseded_at"] is not None and body["index"] in history.log):
+            holds = lost == set(body["superseded_at"] or []) == history.superseded[body["index"]]
+            yield unless(holds, f"{body['command']} is superseded at {history.superseded[body['index']]}, not {lost}")
+        elif history.superseded.get(body["index"]):  # Only a console that lacks entries may be unable to tell.
+            behind = body["repeat"] is None or history.disk_changed(event["node"], until=event["t"])
+            yield unless(behind, f"{body['command']} has its index, and was not told where it is superseded")
 
 
 def saved_commands_are_settled(history: History) -> Findings:
@@ -207,11 +176,13 @@ def urgent_is_not_followed_by_older(history: History) -> Findings:
     for commands in grouped(aimed, "console").values():
         for urgent, older in itertools.product([command for command in commands if command["urgent"]], commands):
             name, old_name = urgent["command"], older["command"]
-            reached = history.reached(history.log[history.index_of[old_name]])
-            if set(urgent["targets"]) & set(reached) and (saved := saved_answers(history, old_name)):
-                if precedes(saved[0], history.first_ask(name)) and not history.sent_anew(saved[0]):
-                    in_order = history.index_of[old_name] < history.index_of[name]
-                    yield unless(in_order, f"{old_name} follows the later, urgent {name} to the same target")
+            first, second = (history.log[history.index_of[each]] for each in (name, old_name))
+            if set(history.reached(first)) & set(history.reached(second)):
+                saved = saved_answers(history, old_name)
+                if saved and precedes(saved[0], history.first_ask(name)) and not history.sent_anew(saved[0]):
+                    shared = set(history.standing(first)) & set(history.standing(second))
+                    follows = shared and first["index"] < second["index"] and second["console"] == saved[0]["node"]
+                    yield unless(not follows, f"{old_name} follows the later, urgent {name} to the same target")
 
 
 def receipts_are_true(history: History) -> Findings:
@@ -232,9 +203,6 @@ def receipts_are_true(history: History) -> Findings:
                 first_heard.setdefault((body["command"], receipt["target"], receipt["state"]), event)
     for (name, target, state), event in first_heard.items():
         if state == "cancelled":
-            named = history.reached(history.log[history.index_of[name]]) if name in history.index_of else []
-            spared = target not in named or history.sent_anew(event)
-            yield unless(spared, f"{name} is cancelled for node {target}, and the log names that node")
             continue
         if state == "disputed":
             yield unless(target in history.copied, f"{name} is disputed at node {target}, which never had a twin")
@@ -278,11 +246,11 @@ def success_means_what_was_asked(history: History) -> Findings:
         logged = history.log.get(history.index_of.get(name, 0), {})
         # A revoked console that is still fetching its log cannot know that the order came first.
         spoilt = logged.get("verdict") == "overridden" or (logged.get("verdict") == "forged" and body["index"])
-        accepted = body["state"] == "accepted" and not spoilt and not history.is_cancelled_retry(body)
+        accepted = body["state"] == "accepted" and not spoilt and "cancelled" not in receipts
         reached = {
             "queued": body["state"] != "saving",
             "accepted": accepted,
-            "delivered": accepted and body["index"] and not receipts & {"unknown", "cancelled"},
+            "delivered": accepted and body["index"] and "unknown" not in receipts,
             "confirmed": accepted and receipts <= {"done"},
         }
         yield unless(reached[answer["wait"]], f"{name} waited for {answer['wait']}, and got 200 with {body}")
@@ -322,15 +290,14 @@ def errors_mean_what_they_say(history: History) -> Findings:
         logged = history.log.get(history.index_of.get(name, 0), {})
         receipts = {receipt["state"] for receipt in body["receipts"]}
         truths = {
-            (409, "overridden"): logged.get("verdict") == "overridden" or history.is_cancelled_retry(body),
+            (409, "overridden"): logged.get("verdict") == "overridden",
             (409, "revoked"): logged.get("verdict") == "forged",
             (409, "failed"): "failed" in receipts,
             (409, "in_doubt"): body["state"] == "in_doubt" or "disputed" in receipts,
             (409, "unsent"): body["state"] == "unsent",
             (409, "overtaken"): "cancelled" in receipts,
             (410, "expired"): body["state"] == "expired",
-            (410, "cancelled"): body["state"] == "cancelled",
-            (504, "timed_out"): body["state"] not in ("expired", "cancelled"),
+            (504, "timed_out"): body["state"] != "expired",
         }
         yield unless(truths.get((answer["status"], body["error"])), f"{name} got {answer['status']} with {body}")
 

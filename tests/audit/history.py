@@ -10,6 +10,7 @@ from .record import Event
 CLOCK_SKEW_S = 0.5  # The most by which two machines' clocks are taken to differ.
 # Mesh time runs at its top speed at most, and may also make up this much that it had fallen behind.
 MADE_UP_S = 0.5
+LOOK_S = 0.5  # A running console has seen its connections empty within this time.
 TICK_S = 0.00885
 STAMP_LEAD_S = 3.3  # The most by which a stamp runs ahead of mesh time.
 
@@ -28,6 +29,11 @@ def by_time(events: Iterable[Event]) -> list[Event]:
 def precedes(earlier: Event, later: Event) -> bool:
     """Whether one answer had come before another request began."""
     return bool(earlier["t"] + (0 if earlier["clock"] == later["clock"] else CLOCK_SKEW_S) < later["began"])
+
+
+def named_by(entry: Event) -> list[int]:
+    """A node moves a target at which the entry is superseded to another list."""
+    return sorted(entry["targets"] + ([] if entry["zone"] else entry["superseded_at"] or []))
 
 
 class History:
@@ -55,14 +61,20 @@ class History:
         swapped = [event["node"] for event in self.swaps]
         self.enrolled: dict[int, int] = dict(zip(swapped[:1], known.get("enrolments", [])))
         self.handed_over = grouped(self.statements + self.all("entry"), "node")
-        self.log: dict[int, Event] = {}  # Each index as it was first read.
+        self.log: dict[int, Event] = {}  # Each index as it was first read, with all its targets.
+        self.superseded: dict[int, set[int]] = defaultdict(set)  # The units, by any node's word.
         for event in self.all("entry"):
-            self.log.setdefault(event["entry"]["index"], event["entry"])
+            entry = event["entry"]
+            self.log.setdefault(entry["index"], entry | {"targets": named_by(entry)})
+            self.superseded[entry["index"]].update(entry["superseded_at"] or [])
         self.counted = {index: entry for index, entry in self.log.items() if entry["verdict"] != "repeat"}
         self.index_of = {entry["command"]: index for index, entry in self.counted.items()}
         self._by_node = {kind: grouped(self.all(kind), "node") for kind in ("boot", "disk")}
         self.copied = {event["node"] for event in self.all("disk") if event["change"] == "copy"}
         self._skew_s = CLOCK_SKEW_S if len({event["clock"] for event in events}) > 1 else 0
+        self._heard_at: dict[tuple[int, float | None], list[tuple[float, float]]] = defaultdict(list)
+        for event in by_time(self.all("status") + self.all("answer")):
+            self._heard_at[self._process(event["node"], event["t"])].append((event["t"], event["began"]))
         readings = by_time(self.all("entry"))
         self._read_at = [event["t"] for event in readings]
         self._newest = [0]
@@ -75,8 +87,13 @@ class History:
     def reached(self, entry: Event) -> list[int]:
         """Whom an entry is for. Its `targets` show a zone only as the node that was read sees it."""
         if not entry["zone"]:
-            return list(entry["targets"])
+            return sorted(set(named_by(entry)))
         return [member for member in self.members(entry) if member not in entry.get("zone_except", [])]
+
+    def standing(self, entry: Event) -> list[int]:
+        """Those of them at which it holds. That ignores its proof."""
+        counts = entry["verdict"] in ("applies", "unproven", "forged")
+        return [unit for unit in self.reached(entry) if counts and unit not in self.superseded[entry["index"]]]
 
     def members(self, entry: Event) -> list[int]:
         """Of its zone, at its index."""
@@ -100,11 +117,6 @@ class History:
             for status in self.all("status") if status["node"] == ask["node"] and status["delivered"] >= enrolment
         )
 
-    def is_cancelled_retry(self, body: Event) -> bool:
-        """Whether it went out though an urgent entry had cancelled its key."""
-        entry = self.log.get(body["index"] or 0, {})
-        return (entry.get("command"), entry.get("verdict"), entry.get("repeat_of")) == (body["command"], "repeat", None)
-
     def revoked_from(self) -> float:
         """The index of the first order that voids a unit."""
         return float(min((order["index"] for order in self.orders if order["voided"]), default="inf"))
@@ -114,6 +126,22 @@ class History:
 
     def first_ask(self, name: str) -> Event:
         return self.asks[name][0]
+
+    def _process(self, node: int, moment: float) -> tuple[int, float | None]:
+        """The node, and since when a copy then ran in the place of its frozen original, if one did."""
+        turns = by_time(event for event in self._by_node["disk"].get(node, [])
+                        if event["change"] in ("copy", "original") and event["t"] <= moment)
+        return node, turns[-1]["t"] if turns and turns[-1]["change"] == "copy" else None
+
+    def dated_from(self, ask: Event) -> float:
+        """A request with no token may count from when its console last ran, which a freeze can make long ago."""
+        node, copied = self._process(ask["node"], ask["began"])
+        heard = self._heard_at[node, copied]
+        place = bisect_left(heard, (ask["began"], 0))
+        return float(min(heard[place - 1][1] if place else copied or ask["began"], ask["began"]) - LOOK_S)
+
+    def given_after(self, name: str) -> float:
+        return min(map(self.dated_from, self.asks[name]))
 
     def asks_at(self, name: str, console: int) -> list[Event]:
         return [ask for ask in self.asks.get(name, []) if ask["node"] == console]

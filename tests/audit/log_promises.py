@@ -10,7 +10,7 @@ Findings = Iterator[str | None]
 
 ENTRY_FIELDS = (
     "mesh", "command", "digest", "console", "if_quiet_since", "verdict", "stamp", "waited_s", "hash", "expires_after_s",
-    "retry_tag", "zone", "subject", "proof", "cursor", "repeat_of", "roster_number",
+    "retry_tag", "zone", "subject", "proof", "cursor", "repeat_of", "roster_number", "urgent", "span", "giver",
 )
 SENT_FIELDS = ("digest", "if_quiet_since", "zone", "subject")
 NOT_YET = ("catching_up", "behind_cursor")
@@ -28,6 +28,9 @@ def one_order(history: History) -> Findings:
         entry, first = event["entry"], history.log[event["entry"]["index"]]
         same = all(entry.get(field) == first.get(field) for field in ENTRY_FIELDS)
         same = same and history.reached(entry) == history.reached(first)
+        judged = {event["node"]} if entry["zone"] else set(history.reached(entry))
+        if not entry["may_be_superseded"]:
+            same = same and judged & history.superseded[entry["index"]] <= set(entry["superseded_at"])
         yield None if same else f"node {event['node']} gave {entry}, and another {first}"
 
 
@@ -48,17 +51,6 @@ def packed_commands_stay_apart(history: History) -> Findings:
             yield unless(apart and fits, f"stamp and console {pack} are those of {entries}")
 
 
-def possible_targets(history: History, sent: Event) -> list[list[int]]:
-    """All of them, or some that are left once urgent commands of its console have taken theirs."""
-    if sent["urgent"] or sent["if_quiet_since"] is not None:
-        return [sent["targets"]]
-    rivals = [other for other in history.commands.values() if other["urgent"] and other["console"] == sent["console"]]
-    possible = [sent["targets"]]
-    for taken in {tuple(rival["targets"]) for rival in rivals}:
-        possible += [left for some in possible if (left := [one for one in some if one not in taken]) not in possible]
-    return [targets for targets in possible if targets or not sent["targets"]]
-
-
 def only_what_was_sent(history: History) -> Findings:
     for index, entry in history.log.items():
         if entry["is_order"]:
@@ -67,10 +59,9 @@ def only_what_was_sent(history: History) -> Findings:
         same = sent and all(entry[field] == sent[field] for field in SENT_FIELDS)
         same = same and bool(history.asks_at(entry["command"], entry["console"]))
         if sent and sent["by_roster"]:
-            meant = set(sent["targets"])
-            same = same and set(history.reached(entry)) <= meant and not meant & set(entry.get("zone_except", []))
+            same = same and set(history.reached(entry)) <= set(sent["targets"]) and not entry.get("zone_except")
         elif sent:
-            same = same and history.reached(entry) in possible_targets(history, sent)
+            same = same and history.reached(entry) == sent["targets"]
         yield unless(same, f"entry {index} is {entry}, and the client sent {sent}")
 
 
@@ -88,25 +79,12 @@ def delivered_once(history: History) -> Findings:
         yield unless(len(entries) == 1, f"{name} is at indexes {[entry['index'] for entry in entries]}")
 
 
-def was_cancelled(history: History, entry: Event) -> bool:
-    """Whether an urgent entry before it, of its console and for a target of its, came after its first try."""
-    sent = history.commands[entry["command"]]
-    for index, other in history.counted.items():
-        if index < entry["index"] and other.get("overtaken") and other["console"] == entry["console"]:
-            rival = history.commands.get(other["command"], {})
-            if rival.get("urgent") and not sent["urgent"] and set(rival["targets"]) & set(sent["targets"]):
-                if history.newest_before(history.first_ask(entry["command"])["began"]) < index:
-                    return True
-    return False
-
-
 def only_a_retry_is_a_repeat(history: History) -> Findings:
     """Other bytes under a used key are a new command. A console owns no entry that another sent."""
     for index, entry in history.log.items():
         if entry["verdict"] == "repeat":
             first = history.index_of.get(entry["command"], index)
-            true = entry["repeat_of"] == first if first < index else (
-                entry["repeat_of"] is None and was_cancelled(history, entry))
+            true = entry["repeat_of"] == first < index
             yield unless(true, f"entry {index} is called a repeat of {entry['repeat_of']}")
     for event in history.statements:
         body, name = event["body"], event["body"]["command"]
@@ -186,7 +164,7 @@ def verdicts_follow_the_log(history: History) -> Findings:
         last_named.update(dict.fromkeys(subject + named, index))
     for event in history.statements:
         body = event["body"]
-        if body["verdict"] and body["command"] in history.index_of and not history.is_cancelled_retry(body):
+        if body["verdict"] and body["command"] in history.index_of:
             logged = history.log[history.index_of[body["command"]]]["verdict"]
             yield unless(body["verdict"] == logged, f"{body['command']} is {logged}; its sender got {body['verdict']}")
 
@@ -206,7 +184,7 @@ def ages_are_possible(history: History) -> Findings:
         index, age_s = entry["index"], entry["age_s"]
         first = first_read.setdefault(index, event)
         if age_s is not None and entry["command"] in history.asks:
-            oldest_s = history.longest_mesh_time_s(history.first_ask(entry["command"])["began"], event["t"])
+            oldest_s = history.longest_mesh_time_s(history.given_after(entry["command"]), event["t"])
             yield unless(0 <= age_s <= oldest_s + AGE_ROUNDING_S, f"node {node} gave {index} an age of {age_s}")
             booted_since = event["booted"] > first["t"] + CLOCK_SKEW_S
             yield unless(not booted_since, f"node {node} gave {index}, from before its boot, an age of {age_s}")
@@ -228,7 +206,10 @@ def foreign_cursors_are_refused(history: History) -> Findings:
 
 
 def the_inbox_is_exact(history: History) -> Findings:
-    """Between two cursors it gives all that name its unit and apply, in order, and nothing else."""
+    """Between two cursors it gives all that name its unit and apply, in order, and nothing else.
+
+    One that it could not prove may come late. These commands have no topic, so that is only before any later one.
+    """
     index_of = {entry["cursor"]: index for index, entry in history.log.items()}
     for event in history.all("inbox"):
         node, after = event["node"], index_of.get(event["after"], 0)
@@ -239,10 +220,10 @@ def the_inbox_is_exact(history: History) -> Findings:
             continue
         through = index_of.get(event["through"], 0)
         last = min(through, history.enrolled[node]) if history.is_by_old_unit(event) else through
-        spanned = (history.log[index] for index in range(after + 1, last + 1) if index in history.log)
-        own = (entry for entry in spanned if entry["verdict"] == "applies" and node in history.reached(entry))
-        due = [entry["index"] for entry in own
-               if entry["index"] in event["indexes"] or not history.may_lack_mac(event, entry)]
+        spanned = (history.log[index] for index in range(event["had"] + 1, last + 1) if index in history.log)
+        own = (entry for entry in spanned if entry["verdict"] == "applies" and node in history.standing(entry))
+        due = [entry["index"] for entry in own if entry["index"] in event["indexes"]
+               or (entry["index"] > after and not history.may_lack_mac(event, entry))]
         complaint = f"node {node} gave {event['indexes']} after {after} through {through}, and not {due}"
         yield unless(event["indexes"] == due and event["is_sound"] and after <= through, complaint)
 

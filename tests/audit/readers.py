@@ -128,9 +128,15 @@ def roam(part: Part) -> None:
                     part.recorder.write("other_history", node=address.node, status=status, error=error)
 
 
+def place_in(cursor: str | None) -> str | None:
+    """An inbox adds the indexes that its reader is owed, and to a late entry the place from which to go on."""
+    return cursor and [part for part in cursor.split("~") if not part.replace(".", "").isdigit()][-1]
+
+
 def read_inbox(part: Part, node: int) -> None:
     """An actuator that reads and follows by turns. It keeps its cursor whatever becomes of the node's disk."""
     after: Event = {}
+    had = 0  # the last command that came with a cursor which it kept
     for follows in itertools.cycle([False, False, True]):
         address, began = part.reach(node), time.time()
         if follows:
@@ -139,13 +145,15 @@ def read_inbox(part: Part, node: int) -> None:
             status, lines = api.whole_list(address, "/v1/inbox", **after)
         if lines or (status and not follows):
             last = lines[-1] if lines else {}
+            indexes = [line["index"] for line in lines if "index" in line]
             part.recorder.write(
                 "inbox", node=node, booted=address.booted, began=began, status=status, error=last.get("error"),
-                after=after.get("after"), through=last.get("cursor"), follows=follows,
+                after=place_in(after.get("after")), through=place_in(last.get("cursor")), follows=follows,
                 is_sound=(follows or "end" in last) and all(line.get("authenticated", True) for line in lines),
-                indexes=[line["index"] for line in lines if "index" in line],
+                indexes=indexes, had=had,
             )
-            after = {"after": last["cursor"]} if "cursor" in last else after
+            if "cursor" in last:
+                after, had = {"after": last["cursor"]}, max([had, *indexes])
         part.sleep(STATUS_GAP_S if status == 200 else RETRY_S)
 
 

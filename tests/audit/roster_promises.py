@@ -34,7 +34,7 @@ def a_sender_awaits_whom_the_entry_names(history: History) -> Findings:
     for event in history.statements:
         body, entry = event["body"], history.counted.get(event["body"]["index"])
         if entry and entry["verdict"] == "applies" and event["node"] not in history.settings.stolen_ids():
-            awaited = [receipt["target"] for receipt in body["receipts"] if receipt["state"] != "cancelled"]
+            awaited = [receipt["target"] for receipt in body["receipts"]]
             complaint = f"console {event['node']} awaits {awaited} for {body['index']}, not {history.reached(entry)}"
             yield unless(awaited == history.reached(entry), complaint)
 

@@ -11,7 +11,7 @@ from .plan import DEFAULT_EXPIRY_S, POINT, Offer, name_of
 from .processes import Address
 from .record import Event, identify
 
-SETTLED = ("accepted", "expired", "cancelled", "in_doubt", "unsent")
+SETTLED = ("accepted", "expired", "in_doubt", "unsent")
 WAIT_S = 3  # Short, so that waits run out and retries are common.
 REUSE_ONE_IN = 10
 DOUBT_ONE_IN = 4

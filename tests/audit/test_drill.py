@@ -39,10 +39,15 @@ def confirm_without_a_move(past):
     past.all["answer"] = [answer]
 
 
-def send_a_cancelled_command(past):
-    answer = last(past, "answer", lambda answer: answer["body"].get("state") == "cancelled"
+def send_an_expired_command(past):
+    answer = last(past, "answer", lambda answer: answer["command"] in past.places
                   and not past.commands[answer["command"]]["roams"])
-    past.places[answer["command"]] = 1
+    answer["body"].update(state="expired")
+
+
+def supersede_by_nothing(past):
+    for rest in past.all["rest"]:
+        rest["superseded"], rest["entries"] = [entry["command"] for entry in rest["entries"]], []
 
 
 def lose_a_lone_urgent_close(past):
@@ -67,9 +72,10 @@ PLANTED = {
     promises.confirmed_means_moved: confirm_without_a_move,
     promises.a_command_counts_once: lambda past: past.log.append(past.log[0]),
     promises.accepted_keeps_its_index: lambda past: past.places.clear(),
-    promises.given_up_is_never_sent: send_a_cancelled_command,
-    promises.an_urgent_close_yields_only_to_a_newer_command: lose_a_lone_urgent_close,
-    promises.no_older_command_follows_an_urgent_one: reopen_after_the_urgent_close,
+    promises.given_up_is_never_sent: send_an_expired_command,
+    promises.an_urgent_close_is_logged: lose_a_lone_urgent_close,
+    promises.no_older_command_follows_a_later_one: reopen_after_the_urgent_close,
+    promises.a_command_loses_only_to_one_that_may_be_later: supersede_by_nothing,
     promises.nothing_dies_or_sticks: lambda past: past.all["stuck"].append({"stage": "swap"}),
 }
 

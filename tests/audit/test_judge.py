@@ -21,7 +21,7 @@ NEW_KEY = {"count": 1, "key": 1, "revoked": False}
 
 
 class Story:
-    """Console 1 sends `open` and then an urgent `close` to gate 2, which cancels `ajar` and overrides `maybe`.
+    """Console 1 sends `open` and then an urgent `close` to gate 2, which overrides `maybe`. `ajar` expires.
 
     `open` and `close` share a frame, and `maybe` is stamped a minute later. Node 2 has just started.
     """
@@ -33,10 +33,10 @@ class Story:
         self.read(2, last=0, status=503, error="catching_up")
         self.status(2, delivered=0, caught_up=False, summary="Paused", heard=1, view=0)
         self.submit("open", 1, expiry_s=20, wait="queued", state="queued")
-        self.submit("ajar", 2, wait="queued", state="queued")
+        self.submit("ajar", 2, expiry_s=1, wait="queued", state="queued")
         self.submit("close", 3, urgent=True, index=2, receipt="delivered")
         self.answer("open", 1, index=1)
-        self.answer("ajar", 2, status=410, error="cancelled", state="cancelled", cancelled_by=3)
+        self.answer("ajar", 2, status=410, error="expired", state="expired")
         self.submit("maybe", 4, condition=1, status=409, error="overridden", index=3, verdict="overridden")
         self.submit("late", 5, expiry_s=1, status=410, error="expired", state="expired")
         self.submit("impostor", None, reuses="open", status=429)
@@ -74,8 +74,8 @@ class Story:
         body = {"ticket": ticket, "command": name, "digest": name, "state": "accepted", "index": None, "verdict": None,
                 "console": node, "repeat": False, "urgent": sent["urgent"], "if_quiet_since": sent["if_quiet_since"],
                 "stamp": STAMPS.get(fields.get("index")), "error": "timed_out",
-                "cancelled_by": None, "confirmed": False, "zone": None, "subject": None, "is_order": False,
-                "overtook": [], "receipts": [{"target": 2, "state": receipt, "name": "point"}], **fields}
+                "superseded_at": None, "confirmed": False, "zone": None, "subject": None, "is_order": False,
+                "receipts": [{"target": 2, "state": receipt, "name": "point"}], **fields}
         self.add("ask", command=name, node=node)
         self.add("answer", command=name, node=node, wait=wait, status=status, body=body if ticket else {"error": "no"})
 
@@ -88,13 +88,14 @@ class Story:
             "hash": name, "age_s": STORY_AGE_S if name == "close" else None, "catch_up": True, "waited_s": 0,
             "text_is_plain": True, "zone": None, "subject": None, "proof": "signature", "authenticated": True,
             "is_order": False, "cursor": f"at-{index}", "age_min_s": 0, "age_max_s": None,
+            "urgent": name in ("close", "halt"), "superseded_at": [], "may_be_superseded": False,
             "expiry": "expired" if name == "open" else "live", **fields,
         })
 
     def status(self, node, delivered=3, **fields):
         well = {"first_index": 1, "halted": False, "summary": "Delivering", "heard": 9, "view": 1, "voters": [1, 2],
                 "caught_up": True, "source": node == 1, "evidence_age_s": 1, "orders": NEW_KEY, "newest_forged": None,
-                "mesh_time": None}
+                "mesh_time": None, "disk_failing": False}
         self.add("status", node=node, delivered=delivered, **well | fields)
 
     def read(self, node, last=3, status=200, error=None, **fields):
@@ -197,7 +198,10 @@ class LongerStory(Story):
 
 
 class RosterStory(LongerStory):
-    """Then the name moves to node 1 under a command, and node 1 joins the front. Node 2 is swapped. A retry lands."""
+    """Then the name moves to node 1 under a command, and node 1 joins the front. Node 2 is swapped. A retry lands.
+
+    At last an urgent `halt` supersedes `stale`.
+    """
 
     def __init__(self):
         super().__init__()
@@ -217,13 +221,22 @@ class RosterStory(LongerStory):
         self.add("orders", orders=[*self.find("orders")[0]["orders"], {"number": 2, "index": 11, "voided": []}],
                  enrolments=[14])
         self.add("inbox", node=2, status=200, error=None, after="at-2", through="at-16", follows=False, is_sound=True,
-                 indexes=[6, 10, 13, 15], booted=self.find("disk")[0]["t"])
+                 indexes=[6, 10, 13, 15], had=0, booted=self.find("disk")[0]["t"])
         events = [{"node": 2, "text": text, "id": text, "cursor": text, "age_min_s": 1} for text in ("smoke", "fire")]
         for event in events:
             self.add("raising", **event)
             self.add("raised", **event, is_last=event is events[-1])
         for kind in ("heard", "event_list"):
             self.add(kind, node=1, events=[dict(event) for event in events])
+        self.command("stale")
+        self.answer("stale", 10, wait="queued", state="queued")
+        self.log("halt", urgent=True)
+        for node in (1, 2):
+            self.deliver(node, 18, "stale", targets=[], superseded_at=[2])
+        self.answer("stale", 10, status=409, error="overtaken", index=18, stamp=13618, receipt="cancelled",
+                    superseded_at=[2])
+        for node in (1, 2):
+            self.status(node, delivered=18, heard=11, orders=NEW_KEY | {"count": 2})
 
     def tell_of_shut(self, ticket, **fields):
         self.answer("shut", ticket, **{"index": 15, "stamp": 13615} | fields)
@@ -269,8 +282,8 @@ DOCTORINGS = [
     ("refused is never delivered", lambda s: s.append_everywhere("impostor")),
     ("nothing is dropped without cause", lambda s: s.find("command", command="late")[0].update(expiry_s=None)),
     ("nothing is dropped without cause", lambda s: s.find("command", command="late")[0].update(expiry_s=30)),
-    ("nothing is dropped without cause", lambda s: s.answer("close", 3, index=2, receipt="cancelled")),
-    ("nothing is dropped without cause", lambda s: s.edit_answer("ajar", cancelled_by=1)),
+    ("whoever loses is told", lambda s: s.answer("close", 3, index=2, receipt="cancelled")),
+    ("only what may be later supersedes", lambda s: s.edit_entries("close", targets=[], superseded_at=[2])),
     ("nothing is dropped without cause", lambda s: s.edit_answer("late", state="in_doubt")),
     ("nothing is sent past its expiry", lambda s: s.edit_entries("open", waited_s=22)),
     ("saved commands are settled", lambda s: s.submit("lost", 6, wait="queued", state="queued")),
@@ -285,7 +298,7 @@ DOCTORINGS = [
     ("receipts are true", lambda s: s.find("status", node=2)[1].update(delivered=1)),
     ("receipts are true", lambda s: s.find("report")[0].update(t=99)),
     ("receipts are true", lambda s: s.answer("close", 3, index=2, receipt="disputed")),
-    ("receipts are true", lambda s: s.retry_on_another_disk("open", "wipe", state="in_doubt", receipt="cancelled")),
+    ("whoever loses is told", lambda s: s.retry_on_another_disk("open", "wipe", state="in_doubt", receipt="cancelled")),
     ("a saved report stands", lambda s: s.report("close", "failed", 200)),
     ("no answer is short", lambda s: s.read(2, last=2, booted=s.now())),
     ("no answer is short", lambda s: s.read(2, last=0, booted=s.now())),
@@ -362,6 +375,12 @@ LATER_DOCTORINGS = [
 ]
 
 ROSTER_DOCTORINGS = [
+    ("one order", lambda s: s.entries("stale")[1]["entry"].update(targets=[2], superseded_at=[])),
+    ("urgent is not followed by older", lambda s: s.edit_entries("stale", targets=[2], superseded_at=[])),
+    ("only what may be later supersedes", lambda s: s.edit_entries("halt", verdict="overridden")),
+    ("whoever loses is told", lambda s: s.edit_answer("stale", superseded_at=[], receipts=[])),
+    ("whoever loses is told", lambda s: s.edit_answer("stale", superseded_at=None, receipts=[])),
+    ("success means what was asked", lambda s: s.find("answer", command="stale")[-1].update(status=200)),
     ("one order", lambda s: s.entries("shut")[1]["entry"].update(cursor="other")),
     ("only what was sent", lambda s: s.edit_entries("advance", console=2)),
     ("only what was sent", lambda s: s.edit_entries("advance", zone_except=[1])),
@@ -380,6 +399,10 @@ ROSTER_DOCTORINGS = [
     ("the inbox is exact", lambda s: s.find("inbox")[0]["indexes"].append(16)),
     ("the inbox is exact", lambda s: s.find("inbox")[0]["indexes"].insert(1, 9)),
     ("the inbox is exact", lambda s: s.find("inbox")[0].update(booted=0)),
+    ("the inbox is exact", lambda s: s.find("inbox")[0].update(after="at-13", had=13, indexes=[13, 15])),
+    ("the inbox is exact", lambda s: s.find("inbox")[0].update(after="at-13", had=13, indexes=[10, 15])),
+    ("the inbox is exact", lambda s: s.find("inbox")[0].update(after="at-13", had=10, indexes=[12, 15])),
+    ("the inbox is exact", lambda s: s.find("inbox")[0].update(after="at-13", had=10, indexes=[15, 13])),
     ("the inbox is exact", lambda s: s.find("inbox")[0].update(is_sound=False)),
     ("the inbox is exact", lambda s: s.find("inbox")[0].update(status=409, error="other_history")),
     ("the inbox is exact", lambda s: s.find("inbox")[0].update(status=503, error="behind_cursor", booted=s.now())),
@@ -478,7 +501,6 @@ def test_an_old_disk_excuses_forgetting_but_not_a_false_expiry():
 @pytest.mark.parametrize("answer", [
     {"status": 409, "error": "unsent", "state": "unsent"},
     {"status": 409, "error": "in_doubt", "state": "in_doubt"},
-    {"status": 409, "error": "overtaken", "state": "pending", "receipt": "cancelled", "urgent": True},
 ])
 def test_an_earlier_change_of_disk_is_no_cause_to_drop_a_later_command(answer: dict[str, object]) -> None:
     story = Story()
@@ -487,38 +509,17 @@ def test_an_earlier_change_of_disk_is_no_cause_to_drop_a_later_command(answer: d
     assert "nothing is dropped without cause" in story.broken()
 
 
-@pytest.mark.parametrize("flaw", [None, "routine", "unlogged", "other target", "no restart", "routine canceller",
-                                  "no retry", "earlier change of disk"])
-def test_an_urgent_command_loses_a_target_only_to_a_newer_one_in_the_log(flaw):
+@pytest.mark.parametrize("is_frozen", [False, True])
+def test_only_a_fault_lets_a_command_lose_to_one_that_its_console_had_long_had(is_frozen):
     story = Story()
-    if flaw == "earlier change of disk":
-        story.add("disk", node=1, change="rollback")
-    story.submit("older", 6, urgent=True, wait="queued", state="queued")
-    if flaw not in ("no restart", "earlier change of disk"):
-        story.add("boot", node=1)
-    story.submit("newer", 7, urgent=flaw != "routine", wait="queued", state="queued")
-    if flaw != "no retry":
-        story.answer("newer", 7, wait="queued", state="queued")
-    if flaw != "unlogged":
-        story.append_everywhere("newer")
-        story.edit_entries("newer", targets=[3 if flaw == "other target" else 2])
-    story.answer("older", 6, status=409, error="unsent", state="unsent", receipt="cancelled",
-                 cancelled_by=1 if flaw == "routine canceller" else None)
-    assert ("nothing is dropped without cause" in story.broken()) == bool(flaw)
-
-
-@pytest.mark.parametrize("condition", [None, 3])
-def test_only_a_condition_costs_an_urgent_command_its_other_targets_too(condition):
-    story = Story()
-    story.command("older", urgent=True, targets=[2, 3], if_quiet_since=condition)
-    story.answer("older", 6, wait="queued", state="queued")
-    story.add("boot", node=1)
-    story.submit("newer", 7, urgent=True, wait="queued", state="queued")
-    story.answer("newer", 7, wait="queued", state="queued")
-    story.append_everywhere("newer")
-    story.answer("older", 6, status=409, error="unsent", state="unsent",
-                 receipts=[{"target": target, "state": "cancelled", "name": "point"} for target in (2, 3)])
-    assert ("nothing is dropped without cause" in story.broken()) == (condition is None)
+    story.status(1)
+    story.events += [story.events[-1] | {"kind": "idle"}] * 3
+    story.status(1)
+    if is_frozen:
+        story.add("fault", fault="pause", node=1)
+    story.submit("new", 6, wait="queued", state="queued")
+    story.deliver(1, 4, "new", targets=[], superseded_at=[2])
+    assert ("only what may be later supersedes" in story.broken()) != is_frozen
 
 
 def test_a_retry_on_a_wiped_disk_may_send_what_had_expired():
@@ -557,6 +558,38 @@ def test_a_stopped_clock_does_not_excuse_an_early_expiry():
         story.events[-1]["summary"] = "The radio does not answer"
     story.submit("hasty", 6, expiry_s=30, status=410, error="expired", state="expired")
     assert story.broken() == ["nothing is dropped without cause"]
+
+
+@pytest.mark.parametrize("has_answered_since", [False, True])
+def test_a_request_counts_from_before_a_freeze_until_the_original_itself_has_answered(has_answered_since):
+    story = Story()
+    story.add("disk", node=1, change="copy")
+    for _ in range(40):
+        story.status(1)
+    story.add("disk", node=1, change="original")
+    if has_answered_since:
+        story.status(1)
+    story.submit("hasty", 6, expiry_s=30, status=410, error="expired", state="expired")
+    assert ("nothing is dropped without cause" in story.broken()) == has_answered_since
+
+
+def test_a_request_to_a_second_copy_does_not_count_from_the_first():
+    story = Story()
+    story.add("disk", node=1, change="copy")
+    story.status(1)
+    story.add("disk", node=1, change="original")
+    for _ in range(40):
+        story.status(1)
+    story.add("disk", node=1, change="copy")
+    story.submit("hasty", 6, expiry_s=30, status=410, error="expired", state="expired")
+    assert "nothing is dropped without cause" in story.broken()
+
+
+@pytest.mark.parametrize("place", ["at-13", "at-14"])
+def test_the_inbox_may_give_late_what_its_reader_has_not_had(place):
+    story = RosterStory()
+    story.find("inbox")[0].update(after=place, had=10, indexes=[13, 15])
+    assert story.broken() == []
 
 
 @pytest.mark.parametrize("text, plain", [("gate \\x1b7", True), ("gate \x1b7", False), ("gate \x9b7", False)])

@@ -26,13 +26,18 @@ def no_answer_is_short(history: History) -> Findings:
 
 
 def only_a_caught_up_node_answers(history: History) -> Findings:
-    """Reads, reports and unknown tickets get `catching_up` until the status says otherwise, and never afterwards."""
+    """Reads, reports and unknown tickets get `catching_up` until the status says otherwise, and never afterwards.
+
+    A failing disk takes `caught_up` back, even before a poll has seen it, and the node goes on answering.
+    """
     unknown_tickets = [answer for answer in history.all("answer") if answer["body"].get("error") == "unknown_ticket"]
     reports = [report for report in history.all("reported") if not report["stale"]]
     inboxes = [read for read in history.all("inbox") if not read["follows"]]
     statuses = by_time(history.all("status"))
     first_ready = {(status["node"], status["booted"]): status for status in reversed(statuses) if status["caught_up"]}
-    unready = sorted((status for status in statuses if not status["caught_up"]), key=itemgetter("began"))
+    refusals = [read for read in history.all("read") if read.get("error") == "catching_up"]
+    unready = sorted([status for status in statuses if not status["caught_up"] and not status["disk_failing"]]
+                     + refusals, key=itemgetter("began"))
     last_unready = {(status["node"], status["booted"]): status for status in unready}
     for event in history.all("read") + inboxes + reports + unknown_tickets:
         boot = event["node"], event["booted"]
@@ -61,7 +66,7 @@ def a_live_command_is_never_called_expired(history: History) -> Findings:
         entry = event["entry"]
         if entry["command"] not in history.asks:
             continue
-        oldest_s = history.longest_mesh_time_s(history.first_ask(entry["command"])["began"], event["t"])
+        oldest_s = history.longest_mesh_time_s(history.given_after(entry["command"]), event["t"])
         least_s, most_s = entry["age_min_s"], float("inf") if entry["age_max_s"] is None else entry["age_max_s"]
         chosen_s, left_s = history.commands[entry["command"]]["expiry_s"], entry["expires_after_s"]
         holds = least_s <= min(oldest_s, most_s) and entry["expired"] == (entry["expiry"] != "live")

@@ -27,7 +27,7 @@ def a_zone_names_its_members(history: History) -> Findings:
     for event in history.all("entry"):
         entry, node = event["entry"], event["node"]
         if entry["zone"]:
-            due = [node] if node in history.reached(entry) else []
+            due = [node] if node in set(history.reached(entry)) - set(entry["superseded_at"] or []) else []
             yield unless(entry["targets"] == due, f"node {node} gave {entry['index']} the targets {entry['targets']}")
 
 

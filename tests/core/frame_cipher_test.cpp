@@ -40,6 +40,18 @@ TEST(FrameCipher, AnyBodyThatFitsComesBackUnderEitherLabel) {
     }
 }
 
+TEST(FrameCipher, AFullLabelShowsItsHistoryAndOpensInNoOther) {
+    constexpr HistoryName own = 0x1234'3fa2;
+    Origin origin = usual_origin;
+    origin.history = short_name(own);
+    const Bytes frame = FrameCipher{frame_key(key, own)}.seal(origin, LabelForm::full, Bytes{1});
+    EXPECT_EQ(read_label(frame).value().origin.history, 0x3fa2);
+    EXPECT_TRUE(open(frame, {}, frame_key(key, own)));
+    for (const HistoryName other : {0U, 0x3fa2U, own + 1}) {
+        EXPECT_FALSE(open(frame, {}, frame_key(key, other))) << other;
+    }
+}
+
 TEST(FrameCipher, AFlippedBitOrAMissingByteIsNoticed) {
     for (const LabelForm form : {LabelForm::brief, LabelForm::full}) {
         const Bytes frame = FrameCipher{key}.seal(usual_origin, form, testing::random_bytes(1, 30));
@@ -57,7 +69,7 @@ TEST(FrameCipher, AFlippedBitOrAMissingByteIsNoticed) {
 
 TEST(FrameCipher, ABriefFrameOpensOnlyForItsOwnKeyBootSlotAndView) {
     const Bytes frame = FrameCipher{key}.seal(usual_origin, LabelForm::brief, Bytes(10));
-    const auto [node, boot, slot, view, key_number, badge] = usual_origin;
+    const auto [node, boot, slot, view, key_number, badge, history] = usual_origin;
     EXPECT_TRUE(open(frame, {node, boot, slot, view + 5}));
     EXPECT_FALSE(open(frame, usual_origin, MeshKey{4}));
     EXPECT_FALSE(open(frame, {node, BootId{100}, slot, view}));

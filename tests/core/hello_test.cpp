@@ -34,30 +34,30 @@ Hello random_hello(Random& random) {
                 .signal_db = 30 * static_cast<float>(random.fraction()),
                 .quality = static_cast<float>(random.fraction()),
                 .mutual = random.chance(0.5),
-                .common = static_cast<int>(random.below(8))};
+                .common = static_cast<int>(random.below(8)),
+                .silent = hello.hunger > 3 && random.chance(0.5)};
     }
     return hello;
 }
 
 void expect_alike(const Link& read, const Link& written) {
-    EXPECT_EQ(std::tie(read.from, read.schedule, read.mutual, read.common),
-              std::tie(written.from, written.schedule, written.mutual, written.common));
+    EXPECT_EQ(std::tie(read.from, read.schedule, read.mutual, read.common, read.silent),
+              std::tie(written.from, written.schedule, written.mutual, written.common, written.silent));
     EXPECT_NEAR(read.signal_db, written.signal_db, 1.01);
     EXPECT_NEAR(read.quality, written.quality, 0.034);
 }
 
-TEST(Hello, ItCarriesALifelineAndItsHushes) {
-    const Hello written{.hushes = {2, hush_max}, .lifeline = NodeId{65535}, .depth = 1};
+TEST(Hello, CarriesALifelineAndItsHush) {
+    const Hello written{.hush = hush_max, .lifeline = NodeId{65535}};
     BitWriter out;
     write_hello(out, written, 1000);
     BitReader in{out.bytes()};
     const Hello read = read_hello(in);
     EXPECT_TRUE(in.ok());
-    EXPECT_EQ(std::tie(read.hushes, read.lifeline, read.depth),
-              std::tie(written.hushes, written.lifeline, written.depth));
+    EXPECT_EQ(std::tie(read.hush, read.lifeline), std::tie(written.hush, written.lifeline));
 }
 
-TEST(Hello, ItKeepsToItsRoomAndSaysWhenLinksWereLeftOut) {
+TEST(Hello, KeepsToItsRoomAndSaysWhenLinksWereLeftOut) {
     Random random{Seed{1}};
     for (int round = 0; round < 1000; ++round) {
         const Hello hello = random_hello(random);

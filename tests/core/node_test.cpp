@@ -132,7 +132,7 @@ TEST_F(LoneConsole, AWriteThatNeverEndsShowsInItsStatus) {
     EXPECT_TRUE(node->status(now + 20s).disk_failing);
 }
 
-TEST_F(LoneConsole, ItsOwnTimersFallOnTheRadiosGrid) {
+TEST_F(LoneConsole, AConsolesOwnTimersFallOnTheRadiosGrid) {
     node->submit(now, lasting("close", {config.id}));
     write();
     const Instant deadline = node->next_deadline().value();
@@ -162,7 +162,7 @@ Bytes untrusted_rider() {
     return std::move(rider).take();
 }
 
-TEST_F(LoneConsole, ItOffersItsTimeToANeighbourThatTrustsNoneUnlessTwoOthersDo) {
+TEST_F(LoneConsole, AConsoleOffersItsTimeToANeighbourThatTrustsNoneUnlessTwoOthersDo) {
     for (int second = 0; second < 120; ++second) {  // its first census needs hellos too
         node->submit(now, lasting("so that it has no reason to probe"));
         run_for(1s);

@@ -60,6 +60,35 @@ TEST(CommandGoal, AnOverriddenCommandReachesNoGoal) {
     }
 }
 
+TEST(CommandGoal, ACommandThatIsSupersededWhereAReportIsOwedIsOvertaken) {
+    CommandReport report{
+        .progress = {.state = CommandState::accepted,
+                     .index = 9,
+                     .receipts = {{NodeId{7}, ReceiptState::done}, {NodeId{8}, ReceiptState::cancelled}},
+                     .superseded_by = {5}}};
+    for (const Goal goal : {Goal::accepted, Goal::delivered, Goal::confirmed}) {
+        EXPECT_EQ(reach_of(report, goal, 9), GoalReach::overtaken);
+    }
+    EXPECT_THAT(describe(report), HasSubstr("superseded at node 8; entry 5 holds"));
+    report.progress.receipts.back().stands_by = true;
+    EXPECT_EQ(reach_of(report, Goal::confirmed, 9), GoalReach::reached);
+}
+
+TEST(CommandGoal, NoGoalIsReachedWhileALaterCommandMayHoldAtATarget) {
+    CommandReport report{.progress = {.state = CommandState::accepted,
+                                      .index = 9,
+                                      .receipts = {{NodeId{7}, ReceiptState::delivered}},
+                                      .may_be_superseded = true}};
+    for (const Goal goal : {Goal::accepted, Goal::delivered}) {
+        EXPECT_EQ(reach_of(report, goal, 9, true), GoalReach::not_yet);
+    }
+    report.progress.receipts.front().state = ReceiptState::done;
+    EXPECT_EQ(reach_of(report, Goal::accepted, 9), GoalReach::reached);
+    // This console has skipped its entry.
+    report.progress = {.state = CommandState::accepted, .receipts = {{NodeId{7}}}};
+    EXPECT_EQ(reach_of(report, Goal::accepted, 9, true), GoalReach::not_yet);
+}
+
 TEST(CommandGoal, AcceptedWaitsForTheIndexWhileThereIsTime) {
     const CommandReport report{.progress = {.state = CommandState::accepted}};
     EXPECT_EQ(reach_of(report, Goal::accepted, 0), GoalReach::not_yet);

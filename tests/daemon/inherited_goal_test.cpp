@@ -5,7 +5,7 @@
 namespace emberline {
 namespace {
 
-TEST(InheritedCommand, ItsSenderIsToldNotToWaitForItsTargets) {
+TEST(InheritedCommand, AnInheritedCommandsSenderIsToldNotToWaitForItsTargets) {
     CommandReport report{.progress = {.state = CommandState::accepted,
                                       .index = 2,
                                       .receipts = {{NodeId{3}, ReceiptState::delivered}}},

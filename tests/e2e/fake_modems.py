@@ -32,7 +32,8 @@ class Channel:
         delay_s = sender.settings[TX_DELAY] / 100 + 8 * length / self.bit_rate + self.hidden_delay_s
         line = FRAME_END + frame + FRAME_END
         for modem in self.modems:
-            if modem is not sender:
+            if modem is not sender or modem.echoes:
+                modem.frames_given += 1
                 self.loop.call_later(delay_s + len(line) * (sender.byte_time_s + modem.byte_time_s), modem.give, line)
 
     def close(self):
@@ -47,6 +48,8 @@ class Modem:
     """It sends nothing until it is set to full duplex, and forgets that when it is unplugged."""
 
     byte_time_s = 0  # on the line to its node
+    echoes = False
+    frames_given = 0
 
     def __init__(self, channel):
         self.channel = channel

@@ -74,6 +74,7 @@ class LiveNode:
         self.url = None
         self.listen = "127.0.0.1:0"
         self.radio = None  # the options of a real one, in place of the medium
+        self.options = []
 
     @property
     def token(self):
@@ -86,7 +87,7 @@ class LiveNode:
 
     def arguments(self):
         radio = self.radio or ["--medium", self.mesh.medium_address, "--medium-key", self.mesh.folder / "medium.key"]
-        return ["node", "--bundle", self.bundle, "--data", self.data, *radio, "--listen", self.listen]
+        return ["node", "--bundle", self.bundle, "--data", self.data, *radio, "--listen", self.listen, *self.options]
 
     def start(self):
         self.process = self.mesh.spawn(*self.arguments(), "--json")
@@ -131,10 +132,27 @@ class LiveNode:
     def status(self):
         return self.call("GET", "/v1/status").json
 
+    def attend(self):
+        """Follows its inbox until it stops, as a gate's program does, so that the unit is ready."""
+        self.mesh.followers.append(self.open("GET", "/v1/inbox", follow="true"))
+
     def is_seated(self):
         """False of a voter that has restarted or missed the founding, until a view names this boot."""
         status = self.status()
         return status["voter"] or self.id not in status["voters"]
+
+    def await_pause_for(self, voters):
+        """Voters can show as missing before anything waits for them, and `go-on` needs a pause."""
+        eventually(lambda: (status := self.status())["pause"] and sorted(status["voters_missing"]) == sorted(voters))
+
+    def outlast(self, seconds):
+        """By the mesh's time, which a busy machine slows."""
+        end = eventually(lambda: self.status()["mesh_time"]) + seconds / self.status()["stamp_s"]
+        eventually(lambda: (self.status()["mesh_time"] or 0) > end)
+
+    def outlast_the_founding(self):
+        """For 12 s after it, a command that waits for its stamp names more clocks, and 200 bytes take two frames."""
+        self.outlast(15)
 
     def log(self, count, start=1):
         """Waits for that many entries."""
@@ -147,15 +165,16 @@ class LiveNode:
 class LiveMesh:
     """Consoles have the first ids. Every node hears every other, and a tenth of the frames are lost."""
 
-    def __init__(self, program, folder, consoles, relays, slowdown=None, labels=None, samples=None):
+    def __init__(self, program, folder, consoles, relays, slowdown=None, labels=None, samples=None, kinds=None):
         """`labels` has the name and the zones of some ids, as a roster's two cells."""
         self.program = program
         self.folder = folder
         self.processes = []
+        self.followers = []
         roles = ["console"] * consoles + ["relay"] * relays
-        rows = "".join(f"{place + 1},{role},{20 * place},0,{(labels or {}).get(place + 1, ',')}\n"
-                       for place, role in enumerate(roles))
-        (folder / "nodes.csv").write_text("id,role,x_m,y_m,name,zone\n" + rows)
+        rows = "".join(f"{place + 1},{role},{20 * place},0,{(labels or {}).get(place + 1, ',')}"
+                       f"{',' + kinds.get(place + 1, '') if kinds else ''}\n" for place, role in enumerate(roles))
+        (folder / "nodes.csv").write_text(f"id,role,x_m,y_m,name,zone{',kind' if kinds else ''}\n{rows}")
         (folder / "commands.csv").write_text("t_s,console,bytes\n")
         (folder / "scenario.toml").write_text(
             'seed = 1\nwarmup_s = 10\nduration_s = 3600\n[radio]\nmodel = "disc"\nrange_m = 500\nloss = 0.1\n'
@@ -220,4 +239,6 @@ class LiveMesh:
         for process in self.processes:
             process.kill()
             process.communicate()
+        for follower in self.followers:
+            follower.close()
         assert not crashed

@@ -1,5 +1,7 @@
 """Ways to look at a page in the browser."""
 
+import time
+
 from live_mesh import eventually
 
 
@@ -14,6 +16,35 @@ def text_of(browser, selector):
 
 def await_text(browser, selector, wanted):
     eventually(lambda: wanted in text_of(browser, selector))
+
+
+def middle_of(browser, selector):
+    return browser.execute_script("""const box = document.querySelector(arguments[0])?.getBoundingClientRect();
+        return box?.width ? [box.x + box.width / 2, box.y + box.height / 2] : null""", selector)
+
+
+def aim_at(browser, selector):
+    """Its middle, once it has stood still for longer than a finger takes."""
+    def probe():
+        point = middle_of(browser, selector)
+        time.sleep(0.8)
+        return point == middle_of(browser, selector) and point
+
+    return eventually(probe)
+
+
+def tap(browser, point, at=None):
+    """A real one. It bears the time `at`, however late a busy machine delivers it."""
+    event = {"x": point[0], "y": point[1], "button": "left", "clickCount": 1, "timestamp": at or time.time()}
+    for kind in "mousePressed", "mouseReleased":
+        browser.execute_cdp_cmd("Input.dispatchMouseEvent", {"type": kind, **event})
+
+
+def double_tap(browser, point):
+    first = time.time()
+    tap(browser, point, first)
+    time.sleep(0.15)
+    tap(browser, point, first + 0.15)
 
 
 def hold_posts(browser):

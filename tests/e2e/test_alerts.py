@@ -40,3 +40,17 @@ def test_one_restart_fires_none(fires):
 
 def test_an_overridden_command_fires_an_alert(fires):
     assert fires({'emberline_commands_overridden_total{job="emberline"}': "0x20 1x39"})
+
+
+@pytest.mark.parametrize("slowdown", [1, 4, 64])
+def test_only_a_pause_or_a_wait_that_is_long_for_its_radio_fires_an_alert(fires, slowdown):
+    def pause(seconds):
+        return {'emberline_paused_seconds{job="emberline"}': f"{seconds * slowdown}x60"}
+
+    def waits(seconds):
+        bounds = {str(bound * slowdown): bound for bound in (5, 10, 30)} | {"+Inf": float("inf")}
+        return {f'emberline_command_accept_seconds_bucket{{job="emberline",le="{name}"}}':
+                f"0+{int(seconds <= bound)}x60" for name, bound in bounds.items()}
+
+    radio = {'emberline_slowdown{job="emberline"}': f"{slowdown}x60"}
+    assert [fires(radio | case) for case in (pause(29), waits(9), pause(31), waits(11))] == [False, False, True, True]

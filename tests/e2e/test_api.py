@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from live_mesh import eventually
+from tokens import now_ms, span
 
 
 def test_every_node_hands_over_the_same_bytes_in_the_same_order(mesh):
@@ -71,20 +72,21 @@ def test_a_retry_makes_no_second_command_even_across_a_kill(mesh):
     assert mesh.relays[0].texts(3) == ["close gate 7", "open gate 7", "last"]
 
 
-def test_expired_and_cancelled_commands_are_told_and_never_delivered(stranded_console):
+def test_expired_and_superseded_commands_are_told_and_never_reach_the_inbox(stranded_console):
     console = stranded_console
     assert console.submit(b"stale", expiry_s=0.5).refusal == (410, "expired")
-    waiting = console.submit(b"open gate 3", targets=3, expiry_s="never", timeout_s=0.2)
+    waiting = console.submit(b"open", targets=3, expiry_s="never", timeout_s=0.2)
     assert waiting.refusal == (504, "timed_out")
     console.send(b"routine", wait="queued")
-    urgent = console.send(b"close gate 3", targets=3, urgent="true", wait="queued")
-    cancelled = console.call("GET", f"/v1/commands/{waiting.json['ticket']}", wait="accepted")
-    assert cancelled.refusal == (410, "cancelled") and cancelled.json["cancelled_by"] == urgent["ticket"]
+    console.send(b"close", targets=3, urgent="true", wait="queued")
 
     for relay in console.mesh.relays:
         relay.start()
+    lost = console.call("GET", f"/v1/commands/{waiting.json['ticket']}", wait="accepted")
+    assert lost.refusal == (409, "overtaken") and lost.json["superseded_by"] == [1]
     console.send(b"last")
-    assert console.texts(3) == ["close gate 3", "routine", "last"]
+    assert [(entry["text"], entry["targets"]) for entry in console.log(4)] == [
+        ("close", [3]), ("open", []), ("routine", []), ("last", [])]
 
 
 @pytest.mark.parametrize("speed", [1, 4])
@@ -99,7 +101,7 @@ def test_a_command_submitted_as_a_freeze_ends_gets_its_whole_expiry(stranded_con
     mesh.medium.send_signal(signal.SIGSTOP)  # so that the command is sure to come before the clock's jump
     console.process.send_signal(signal.SIGCONT)
     began = time.monotonic()
-    command = console.send(b"close", expiry_s=speed * expiry_s, wait="queued")
+    command = console.send(b"close", expiry_s=speed * expiry_s, wait="queued", given=span(now_ms(), now_ms() + 1))
     mesh.medium.send_signal(signal.SIGCONT)
     assert console.call("GET", f"/v1/commands/{command['ticket']}", wait="accepted").refusal == (410, "expired")
     assert time.monotonic() - began > expiry_s / 2  # a slow host only makes this later
@@ -174,16 +176,15 @@ def test_a_condition_past_the_log_is_refused_unless_the_console_is_merely_behind
         assert early.result() == 2
 
 
-def test_an_urgent_command_overtakes_another_only_for_its_own_targets(stranded_console):
+def test_an_urgent_command_supersedes_another_only_for_its_own_targets(stranded_console):
     console = stranded_console
     routine = console.send(b"open", targets="2,3,4", wait="queued")
-    urgent = console.send(b"close", targets=3, urgent="true", wait="queued")
-    assert urgent["overtook"] == [routine["ticket"]] and str(routine["ticket"]) in urgent["summary"]
+    console.send(b"close", targets=3, urgent="true", wait="queued")
     for relay in console.mesh.relays:
         relay.start()
     assert [entry["targets"] for entry in console.log(2)] == [[3], [2, 4]]
     answer = console.call("GET", f"/v1/commands/{routine['ticket']}", wait="delivered", timeout_s=180)
-    assert answer.refusal == (409, "overtaken") and "node 3: cancelled" in answer.json["summary"]
+    assert answer.refusal == (409, "overtaken") and "superseded at node 3; entry 1 holds" in answer.json["summary"]
     assert [receipt["state"] for receipt in answer.json["receipts"]] == ["delivered", "cancelled", "delivered"]
 
 

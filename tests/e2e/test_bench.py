@@ -26,6 +26,17 @@ def test_the_hard_cases_and_incidents_never_change(repository, tmp_path):
     assert digest_of_scenarios(tmp_path).startswith("8d30ff98e9b8f04b")
 
 
+def test_large_incidents_have_their_size(repository, tmp_path):
+    """One of each shape, with growth, a fire, a change of shift and a power cut among them."""
+    names = ["band-01", "band-02", "band-07", "band-12", "full-size-01"]
+    subprocess.run([repository / "scenarios/make.py", tmp_path, *names], check=True)
+    abouts = [json.loads((tmp_path / name / "about.json").read_text()) for name in names]
+    assert {about["drawn"]["trouble"] for about in abouts} == {"growth", "blackout", "fire", "shift", "calm"}
+    assert all(45 <= about["hops"] <= 75 for about in abouts[:-1]) and 140 <= abouts[-1]["hops"] <= 160
+    nodes = (tmp_path / names[-1] / "nodes.csv").read_text()
+    assert nodes.count(",console,") == 64 and nodes.count(",relay,") > 2750
+
+
 @pytest.fixture
 def harness(repository, monkeypatch):
     monkeypatch.syspath_prepend(repository / "bench")

@@ -1,4 +1,4 @@
-"""The comparison of two builds, the trace of a run's legs, and the shared warm-up."""
+"""The trace of a run's legs, and the shared warm-up."""
 
 import json
 import subprocess
@@ -38,12 +38,11 @@ def test_a_commands_legs_add_up_to_its_everywhere_time(repository, emberline):
     *legs, slowest = map(json.loads, traced.stdout.splitlines())
     assert sum(slowest["legs_s"][:5]) == pytest.approx(report["everywhere_s"]["max"], abs=1e-3)
     assert all(leg["p99_s"] > 0 and sum(leg["frames"].values()) > 0 for leg in legs[:5])
-
-
-def test_a_comparison_names_the_runs_that_only_one_build_fails(repository, emberline, tmp_path):
-    def compare(old, new):
-        done = run(repository / "bench/compare.py", old, new, "nodes-100", "--seed", "1", "--out", tmp_path)
-        return done.returncode, *done.stdout.split("Worse in ")[1:]
-
-    code, in_new, in_old = compare(emberline, "false")
-    assert (code, "nodes-100" in in_new, "nodes-100" in in_old) == (1, True, False)
+    typical, _, slow, last, radio = legs[-5:]
+    for commands in (typical, slow):
+        reached = commands["reached_s"]
+        assert 0 < commands["least_s"] < reached["delivered"][2]
+        assert 0 < reached["message"][0] < reached["stable"][0] <= reached["delivered"][0] < reached["delivered"][2]
+        assert reached["message"][0] < sum(commands["waits_s"].values()) <= reached["delivered"][1]
+    assert sum(last["last_waits_percent"]) == pytest.approx(100)
+    assert 0 < radio["sending"] < radio["sending_max"] < 1

@@ -6,6 +6,7 @@ import shutil
 import subprocess
 
 import pytest
+import yaml
 from live_mesh import LiveMesh, LiveNode, eventually
 from pages import await_text, is_wider_than_phone, text_of, texts_of, use_phone
 from selenium.webdriver import ActionChains
@@ -38,6 +39,8 @@ def site(emberline, tmp_path, request):
         mesh.consoles = mesh.nodes[:1]
         mesh.start_medium()
         mesh.start()
+        for node in mesh.nodes[1:]:
+            node.attend()
         yield dict(enumerate(mesh.nodes, 1))
 
 
@@ -89,7 +92,7 @@ def test_a_crew_closes_a_zone_from_a_phone_and_finds_the_jammed_gate_and_the_dea
     for gate in 2, 3, 7:
         site[gate].call("POST", "/v1/state", state="open")
     open_board(browser, console)
-    await_text(browser, "#headline", "All 7 units are well")
+    await_text(browser, "#headline", "All 7 units were well")
     await_text(browser, row(6), "Single point of failure for 1 other")
     assert not re.search("voter|view|index", text_of(browser, "body"), re.IGNORECASE)
 
@@ -119,7 +122,7 @@ def test_a_crew_closes_a_zone_from_a_phone_and_finds_the_jammed_gate_and_the_dea
     press(browser, "#actions [value=close]")
     report(site[3], 3, "done", state="close")
     await_outcome(browser, "done")
-    await_text(browser, "#headline", "All 7 units are well")
+    await_text(browser, "#headline", "All 7 units were well")
     assert [entry["targets"] for entry in site[3].log(3)] == [[3]] * 3
 
     press(browser, "#unchoose")
@@ -147,18 +150,9 @@ def test_the_page_and_the_api_both_await_a_member_whose_kind_is_blank_or_unknown
     report(site[3], 1, "done")
     await_outcome(browser, "done")
 
-    for text, idle in {"gate: open": [5, 6, 7], "Sound!": [2, 5, 6], "stop": [5, 6], "close and sound": [5, 6],
-                       '{"topic": "Gate", "action": "close"}': [5, 6, 7], "close, stop traffic": [5, 6, 7],
-                       "close, and stop the sirens": [5, 6], '{"topic": null, "action": "close"}': [5, 6, 7],
-                       '{"action": "sound", "note": "fire is close"}': [2, 5, 6],
-                       "relay close": [], '{"topic": "valve", "action": "close"}': []}.items():
-        receipts = console.send(text, targets="zone:west")["receipts"]
-        assert [receipt["target"] for receipt in receipts if receipt.get("stands_by")] == idle
-        assert idle == browser.execute_async_script("""const [text, answer] = arguments;
-            Promise.all([import("./kinds.js"), import("./units.js")]).then(([{ kindsOf, standsBy }, { membersOf }]) => {
-              const members = membersOf("west");
-              answer(members.filter((unit) => standsBy(unit, text, kindsOf(members))).map(({ node }) => node));
-            });""", text)
+    press(browser, "#actions [value=stop]")
+    await_outcome(browser, "sent", "0 of 2 units done. No report yet from node 3, node 7.")
+    assert texts_of(browser, "#actions button") == ["Close 3 units", "Open 3 units", "Stop 2 units", "Sound 2 units"]
 
 
 def test_a_sensor_s_event_stands_in_the_banner_as_text_until_it_is_seen(site, browser):
@@ -168,7 +162,7 @@ def test_a_sensor_s_event_stands_in_the_banner_as_text_until_it_is_seen(site, br
     site[7].call("POST", "/v1/events", b"<b>FIRE</b> 91C")
     await_text(browser, "#headline", "<b>FIRE</b> 91C")
     press(browser, "#events-seen")
-    await_text(browser, "#headline", "All 7 units are well")
+    await_text(browser, "#headline", "All 7 units were well")
     assert "<b>FIRE</b> 91C" in text_of(browser, "#event-rows")
     assert not re.search(r"at least 0\b", text_of(browser, "#event-rows"))
     name, age, text = browser.execute_script("""return [...document.querySelector("#event-rows li").children]
@@ -193,7 +187,7 @@ def test_opening_many_and_a_mistyped_action_ask_first(site, browser):
     assert site[1].texts(2) == ["close", "open"]
 
     open_page(browser, site[1])
-    send(browser, "close", targets="node 5")
+    send(browser, "hello", targets="node 5")
     await_empty_form(browser)
     send(browser, "OPEN", targets="zone:West")
     await_text(browser, "#question", "Open 2 gates in zone west?")
@@ -237,46 +231,34 @@ def test_a_wall_display_with_no_places_has_a_board_and_no_buttons(lone_console, 
     assert "no map" in text_of(browser, "#links") and not texts_of(browser, "#map, #other, #actions, #check-links")
 
 
-def test_a_unit_is_good_only_if_it_is_heard_and_as_wanted(lone_console, browser):
+def test_each_condition_has_a_look_and_only_a_current_well_is_good(lone_console, browser, repository):
+    schemas = yaml.safe_load((repository / "docs/openapi.yaml").read_text())["components"]["schemas"]
+    names = schemas["Condition"]["enum"]
     open_board(browser, lone_console)
-    done = {"index": 1, "text": "close", "zone": None, "verdict": "applies", "receipt": "done"}
-    elsewhere = {**done, "console": 2, "receipt": "unknown", "age_max_s": 30}
-    gate = {"node": 9, "kind": "gate", "heard": True, "battery": None, "state": "close", "state_age_s": 1,
-            "wanted": done, "wanted_known": True}
-    cases = [({}, ""), ({"state": "gate close, light on"}, ""), ({"kind": "siren", "state": None}, ""),
-             ({"heard": None}, "not checked"), ({"heard": False}, "silent"), ({"battery": 5}, "low battery"),
-             ({"state": "open"}, "not as wanted"), ({"state": "gate open, light on"}, "not as wanted"),
-             ({"state": "open", "wanted": {**done, "text": '{"action": "Close"}'}}, "not as wanted"),
-             ({"state": "unknown"}, "no position"), ({"state": None, "wanted": None}, "no state"),
-             ({"kind": "boom gate", "state": "unknown"}, "no position"),
-             ({"state": "door close, gate unknown"}, "no position"), ({"state": "gate close, light unknown"}, ""),
-             ({"wanted": None, "wanted_known": False}, "wanted unknown"),
-             ({"wanted": {**done, "receipt": "delivered"}}, "not done yet"),
-             ({"wanted": {**done, "receipt": "disputed"}}, "two units"),
-             ({"state": "open", "state_age_s": 50, "wanted": elsewhere, "last_command": elsewhere}, "not checked"),
-             ({"state": "open", "wanted": elsewhere, "last_command": elsewhere}, "not done yet"),
-             ({"wanted": elsewhere}, ""), ({"state": "jammed", "wanted": elsewhere}, "no outcome")]
-    assert browser.execute_script("""return import("./condition.js").then(({ conditionOf }) =>
-        arguments[0].map((unit) => conditionOf(unit, true).word))""", [{**gate, **change} for change, _ in cases]) == [
-            word for _, word in cases]
+    known, current, stale = browser.execute_script("""return import("./condition.js").then((rules) => [
+        Object.keys(rules.CONDITIONS), ...[true, false].map((isCurrent) =>
+          arguments[0].filter((condition) => rules.conditionOf({ condition }, isCurrent).tone === "good"))])""",
+                                                   [*names, "of a later release"])
+    assert (sorted(known), current, stale) == (sorted(names), ["well"], [])
 
 
 def test_a_report_on_its_way_is_neither_well_nor_a_call_for_attention(lone_console, browser):
     open_board(browser, lone_console)
 
-    def banner(age_s, receipt="delivered", slowdown=1):
-        last = {"index": 1, "text": "close", "verdict": "applies", "receipt": receipt, "age_max_s": age_s}
-        return browser.execute_script("""const [wanted, slowdown] = arguments;
+    def banner(condition):
+        return browser.execute_script("""const unit = { node: 9, condition: arguments[0] };
             return Promise.all([import("./condition.js"), import("./banner.js")]).then(([rules, banner]) => {
-              const unit = { node: 9, kind: "gate", heard: true, state: "open", wanted, askedAt: Date.now() };
-              const item = { unit, condition: rules.conditionOf(unit, true, slowdown) };
+              const item = { unit, condition: rules.conditionOf(unit, true) };
               banner.showStanding({ role: "console", alarms: [] }, [item, item]);
               return [document.getElementById("banner").className, document.getElementById("headline").innerText];
-            });""", last, slowdown)
+            });""", condition)
 
-    assert banner(2) == banner(2, "unknown") == banner(20, slowdown=10) == ["wait", "Waiting for 2 reports"]
-    assert banner(20) == banner(None) == ["wait", "2 units need attention"]
-    assert banner(2, "failed") == ["bad", "2 units need attention"]
+    assert banner("moving") == ["wait", "Waiting for 2 reports"]
+    # That the table of units is unread or late outranks a later start.
+    assert eventually(lambda: (shown := banner("scheduled"))[1] != "Checking the units…" and shown) == [
+        "plain", "2 units start later"]
+    assert banner("not_done") == ["wait", "2 units need attention"]
+    assert banner("failed") == ["bad", "2 units need attention"]
 
 
 def features_at(console, **query):
@@ -303,30 +285,16 @@ def test_the_units_are_live_as_geojson(site):
     assert site[2].call("POST", "/v1/links").refusal == (409, "not_a_console")
 
 
+def test_a_console_checks_the_links_of_801_units(make_mesh):
+    [console] = make_mesh(consoles=1, relays=800).consoles
+    console.start()
+    assert console.call("POST", "/v1/links").status == 200
+
+
 def test_geojson_of_more_units_than_one_part_holds_and_with_no_places(make_mesh):
     console = make_mesh(consoles=1, relays=63).consoles[0]
     console.start()
     assert {node: each["geometry"] for node, each in features_at(console).items()} == dict.fromkeys(range(1, 65))
-
-
-def test_a_tap_goes_to_the_unit_that_has_the_name_now_and_the_page_follows_a_rename(site, browser, emberline, tmp_path):
-    open_board(browser, site[1])
-    await_text(browser, row(2), "gate-2")
-    press(browser, row(2))
-    browser.execute_script("""const real = window.fetch;
-        const thawed = new Promise((thaw) => { window.thaw = thaw; });
-        window.fetch = (path, options) =>
-          (options.method === "POST" ? real(path, options) : thawed.then(() => real(path, options)));""")
-    (tmp_path / "nodes.csv").write_text(SITE.replace("2,gate-2", "2,gate-7").replace("7,gate-7", "7,gate-2"))
-    subprocess.run([emberline, "provision", "nodes.csv", "--out", "bundles", "--rename", "--data", site[1].data],
-                   cwd=tmp_path, check=True)
-    press(browser, "#actions [value=open]")
-    sent = eventually(lambda: [each for each in site[1].call("GET", "/v1/commands").lines
-                               if each.get("text") == "open" and each["receipts"]])
-    assert [receipt["target"] for receipt in sent[0]["receipts"]] == [7]
-    browser.execute_script("window.thaw()")
-    await_text(browser, row(2), "gate-7")
-    assert not text_of(browser, "#chosen")
 
 
 def test_a_double_tap_is_one_command_though_the_console_answers_between(site, browser):

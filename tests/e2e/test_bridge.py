@@ -66,7 +66,7 @@ def test_a_command_is_submitted_once_however_often_it_comes(lone_console, broker
     client = broker.client()
     client.publish(COMMANDS, {"retry_key": "old", "text": "retained long ago"}, retain=True)
     bridge = start_bridge(lone_console, broker, "--commands")
-    close = {"retry_key": "a&b", "text": "close é", "targets": [1], "urgent": True, "expiry_s": "never"}
+    close = {"retry_key": "a&b", "text": "close: é", "targets": [1], "urgent": True, "expiry_s": "never"}
     client.publish(COMMANDS, close)
     client.publish(COMMANDS, close)
     assert await_answer(client, "a&b", index=1)["urgent"]
@@ -81,7 +81,7 @@ def test_a_command_is_submitted_once_however_often_it_comes(lone_console, broker
     broker.start()
     start_bridge(lone_console, broker, "--commands")
     await_answer(client, "b", state="accepted")
-    assert whole_log(lone_console) == ["close é", "\\x00\\xff"]
+    assert whole_log(lone_console) == ["close: é", "\\x00\\xff"]
 
 
 @pytest.mark.parametrize("node_took_it", [False, True])
@@ -140,6 +140,9 @@ def test_every_command_of_a_long_outage_is_answered_with_its_true_fate(lone_cons
     await_answer(client, "taken", index=1)
     end(bridge)
     eventually(lambda: client.texts("emberline/1/status")[-1] == "offline")
+    held = client.documents("emberline/1/cursor")[-1]
+    held["mark"]["drained_ms"] -= 31_000  # so the outage has been longer than the default expiry
+    client.publish("emberline/1/cursor", held, retain=True)
     client.messages.clear()
     keys = [f"old-{number}" for number in range(50)]  # more than the broker sends at a time
     for message in [taken, *({"retry_key": key, "text": "of any age"} for key in keys)]:

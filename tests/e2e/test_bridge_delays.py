@@ -9,7 +9,6 @@ import pytest
 from live_bridge import (ANSWERS, COMMANDS, arguments, await_answer, await_log, dated, end, next_session, send,
                          start_bridge)
 from live_mesh import eventually
-from open_bug import BrokenPromise, promise
 from test_bridge_faults import CURSOR, Proxy, SlowNode, broker, order  # noqa: F401
 
 
@@ -64,15 +63,14 @@ class AlwaysSlow(Proxy):
         super().join(near)
 
 
-@pytest.mark.xfail(raises=BrokenPromise, strict=False, reason="an open bug, which a busy machine can hide")
-def test_so_does_a_delay_that_every_request_has(lone_console, broker, tmp_path):  # noqa: F811
+def test_a_delay_that_every_request_has_counts_as_a_wait(lone_console, broker, tmp_path):  # noqa: F811
     client = broker.client()
     (tmp_path / "token").write_text(lone_console.token)
     with AlwaysSlow(lone_console.address) as proxy:
         next_session(lone_console.mesh.spawn("bridge", broker.address, "--commands", "--cursor", "cursor.json",
                                              "--url", f"http://{proxy.address}", "--token-file", "token", "--json"))
         client.publish(COMMANDS, order("open", targets=[1], expiry_s=2.9, **dated(client)))
-        promise(await_answer(client, "open")["state"] in ("expired", "unsent", "in_doubt"))
+        assert await_answer(client, "open")["state"] in ("expired", "unsent", "in_doubt")
 
 
 @pytest.mark.parametrize("is_killed", [False, True])
@@ -123,7 +121,7 @@ def test_another_kind_of_file_is_not_taken_for_a_damaged_cursor(lone_console, br
     assert "is not a bridge's cursor" in cli(*arguments(lone_console, broker), code=2).stderr
 
 
-def test_an_undated_urgent_close_cancels_what_was_given_while_the_bridge_idled(make_mesh, broker):  # noqa: F811
+def test_an_undated_urgent_close_supersedes_what_was_given_while_the_bridge_idled(make_mesh, broker):  # noqa: F811
     client, mesh = broker.client(), make_mesh(consoles=1, relays=4)
     console = in_real_time(mesh)
     console.send("first", wait="queued", expiry_s="never")
@@ -135,10 +133,12 @@ def test_an_undated_urgent_close_cancels_what_was_given_while_the_bridge_idled(m
     end(bridge)
     client.publish(COMMANDS, {"retry_key": "close", "text": "close", "targets": [2], "urgent": True})
     start_bridge(console, broker, "--commands")
+    await_answer(client, "close")
     for relay in mesh.relays:
         relay.start()
-    eventually(lambda: console.command(older)["state"] != "queued")
-    assert console.command(older)["state"] == "cancelled"
+    eventually(lambda: console.command(older)["index"])
+    await_answer(client, "close", state="accepted", superseded_at=[])
+    assert console.command(older)["superseded_at"] == [2]
 
 
 @pytest.mark.parametrize("is_rebooted", [False, True])
@@ -153,8 +153,8 @@ def test_an_undated_open_from_the_brokers_queue_follows_no_urgent_close(make_mes
     client.publish(COMMANDS, order("open", targets=[1]))
     lone_console.send("close", targets=1, urgent="true", wait="delivered")
     start_bridge(lone_console, broker, "--commands")
-    await_answer(client, "open")
-    assert lone_console.texts(lone_console.send("end", wait="delivered")["index"]).count("open") == 0
+    await_answer(client, "open", superseded_at=[1])
+    assert [line.get("text") for line in lone_console.call("GET", "/v1/inbox").lines] == ["close", None]
 
 
 def test_after_a_damaged_cursor_nothing_vouches_for_the_brokers_queue(lone_console, broker, tmp_path):  # noqa: F811

@@ -21,7 +21,7 @@ def started_broker(tmp_path: Path) -> Iterator[Broker]:
 
 
 @pytest.mark.parametrize("start, loses_cursor", [(GIVEN_UP, False), (GIVEN_UP, True), (GIVEN_UP + 1, False)])
-def test_it_is_dropped_with_its_history(
+def test_the_bridges_first_index_is_dropped_with_its_history(
         mesh: LiveMesh, cli: Any, broker: Broker, start: int, loses_cursor: bool) -> None:
     split, client = Split(mesh, cli), broker.client()
     topic = f"emberline/{split.unit.id}"
@@ -42,7 +42,7 @@ def test_it_is_dropped_with_its_history(
         end(bridge)
 
 
-def test_it_holds_while_its_history_does(lone_console: LiveNode, broker: Broker) -> None:
+def test_the_bridges_first_index_holds_while_its_history_does(lone_console: LiveNode, broker: Broker) -> None:
     send(lone_console, 3)
     client = broker.client()
     bridge = start_bridge(lone_console, broker, "--from", 3)
@@ -64,7 +64,7 @@ def test_past_a_go_on_it_is_refused_for_good(mesh: LiveMesh, cli: Any, broker: B
     assert bridge.wait(30) == 2
 
 
-def test_it_is_not_needed_at_a_node_that_started_at_the_present_after_a_go_on(
+def test_the_bridges_first_index_is_not_needed_at_a_node_that_started_at_the_present_after_a_go_on(
         mesh: LiveMesh, cli: Any, broker: Broker) -> None:
     split, client = Split(mesh, cli), broker.client()
     split.part("open")

@@ -7,12 +7,12 @@ from live_mesh import eventually
 
 def test_nodes_with_old_or_empty_disks_refuse_until_they_have_caught_up(mesh, cli, tmp_path):
     console, old, empty = mesh.consoles[0], mesh.relays[0], mesh.relays[1]
-    console.send(b"close gate", targets=old.id, wait="delivered")
+    console.send(b"close", targets=old.id, wait="delivered")
     for node in (console, old):
         node.stop()
         shutil.copytree(node.data, tmp_path / f"morning-{node.id}")
         node.start()
-    opened = console.send(b"open gate", targets=old.id, wait="delivered")
+    opened = console.send(b"open", targets=old.id, wait="delivered")
     for node in mesh.nodes:
         node.stop()
 
@@ -33,21 +33,21 @@ def test_nodes_with_old_or_empty_disks_refuse_until_they_have_caught_up(mesh, cl
     assert "--stale" in cli("log", "--data", old.data, code=1).stderr
 
     # What it has is right, and is there for whoever asks for no more.
-    assert old.texts(1) == ["close gate"]
+    assert old.texts(1) == ["close"]
     assert len(old.call("GET", "/v1/log", limit=1, **{"from": 1}).lines) == 1
-    assert [entry["text"] for entry in old.call("GET", "/v1/log", stale="true").lines] == ["close gate"]
-    assert "close gate" in cli("log", "--data", old.data, "--stale").stdout
+    assert [entry["text"] for entry in old.call("GET", "/v1/log", stale="true").lines] == ["close"]
+    assert "close" in cli("log", "--data", old.data, "--stale").stdout
 
     for node in set(mesh.nodes) - {console, old, empty}:
         node.start()
     for node in (old, empty):
         answer = eventually(lambda: (read := node.call("GET", "/v1/log")).status == 200 and read)
-        assert [entry["text"] for entry in answer.lines] == ["close gate", "open gate"]
+        assert [entry["text"] for entry in answer.lines] == ["close", "open"]
 
 
 def test_a_report_is_confirmed_only_once_it_is_saved_and_then_stands(mesh):
     console, gate = mesh.consoles[0], mesh.relays[0]
-    sent = console.send(b"close gate", targets=gate.id, wait="delivered")
+    sent = console.send(b"close", targets=gate.id, wait="delivered")
     eventually(lambda: gate.status()["caught_up"])
     gate.set_disk_full(True)
     assert gate.call("POST", "/v1/log/1/done").refusal == (503, "disk_failing")

@@ -4,7 +4,6 @@ import shutil
 
 import pytest
 from live_mesh import eventually
-from open_bug import open_bug, promise
 from pages import await_text, text_of
 from test_board import SITE, open_board, press, report, row, site  # noqa: F401
 from test_console_page import open_page, send
@@ -67,16 +66,15 @@ def test_an_event_and_a_command_keep_their_units_name_on_the_page(site, browser,
     open_board(browser, console)
     await_text(browser, row(2), "gate-7")
     await_text(browser, "#event-rows", "fire")
-    assert "gate-2" in text_of(browser, "#event-rows")
+    assert "gate-7 (was gate-2)" in text_of(browser, "#event-rows")
     assert "to gate-2" in logged(browser, console)
 
 
-@open_bug
 @pytest.mark.parametrize("site", [TWO_CONSOLES], indirect=True, ids=["two consoles"])
-def test_so_does_another_consoles_command(site, browser, cli):  # noqa: F811
+def test_another_consoles_command_keeps_its_targets_name_on_the_page(site, browser, cli):  # noqa: F811
     site[5].send("close", targets="gate-2", wait="delivered")
     trade_names(cli, site[1], TWO_CONSOLES)
-    promise("to gate-7" not in logged(browser, site[1]))
+    assert "to gate-2" in logged(browser, site[1])
 
 
 @pytest.mark.parametrize("site", [SITE.replace("gate-2", "Node 7")], indirect=True, ids=["node 7"])
@@ -103,19 +101,3 @@ def test_seen_dismisses_only_the_events_that_were_shown(lone_console, browser):
     await_text(browser, "#event-rows", "and 1 earlier")
     press(browser, "#events-seen")
     assert "fire" in text_of(browser, "#event-rows")
-
-
-def test_a_tap_on_a_retry_that_has_just_moved_asks_first(lone_console, browser):
-    open_page(browser, lone_console)
-    browser.execute_script("""const real = window.fetch;
-        window.fetch = (path, options) => (options?.method === "POST" && !window.isMended
-            ? Promise.reject(new TypeError("lost")) : real(path, options));""")
-    send(browser, "open")
-    await_text(browser, "#commands button.again", "Send it now")
-    browser.execute_script("""window.isMended = true;
-        const button = document.querySelector("#commands button.again");
-        button.style.marginTop = "40px";
-        button.dispatchEvent(new MouseEvent("click", { bubbles: true, detail: 1 }));""")
-    assert "open" in text_of(browser, "#question")
-    press(browser, "#yes")
-    assert lone_console.log(1)[0]["text"] == "open"

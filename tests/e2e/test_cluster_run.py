@@ -64,12 +64,14 @@ def test_targets_confirm_and_a_slow_disk_delays_its_own_deliveries(cli, tmp_path
 
 
 @pytest.mark.parametrize("player", [["sim"], ["cluster", "run", "--speed", 20]], ids=["sim", "cluster"])
-def test_the_judge_takes_no_list_of_cancelled_keys_for_an_invented_command(cli, tmp_path, player):
+def test_the_judge_takes_no_entry_of_the_meshs_own_for_an_invented_command(cli, tmp_path, player):
     scenario = write_scenario(tmp_path / "scenario", [])
+    with open(scenario / "scenario.toml", "a") as settings:
+        settings.write('[[rezoning]]\nat_s = 1\nconsole = 1\nnodes = [4, 9]\nzones = "north"\n')
     (scenario / "commands.csv").write_text(
         "t_s,console,bytes,targets,urgent\n" + 200 * "5,1,200,3,0\n" + "5.1,1,20,3,1\n")
     for words in [*player, scenario, "--out", "record"], ["check", "record"]:
-        report = cli(*words, code=1).stdout  # the cancelled commands count as undelivered
+        report = cli(*words).stdout
         assert re.search("promise 1.*held", report), report
     assert "mesh" in {row["command"] for row in rows_of(tmp_path / "record/deliveries.csv")}
 
@@ -93,7 +95,7 @@ def test_an_interrupted_or_killed_run_leaves_nothing_behind(emberline, tmp_path,
     assert not list(record.glob("work-*"))
 
 
-def test_it_refuses_a_folder_whose_files_it_would_overwrite(cli, tmp_path):
+def test_a_run_refuses_a_folder_whose_files_it_would_overwrite(cli, tmp_path):
     scenario = write_scenario(tmp_path / "scenario")
     assert "choose another output folder" in cli("cluster", "run", scenario, "--out", scenario, code=2).stderr
     assert len(rows_of(scenario / "commands.csv")) == len(LOAD)

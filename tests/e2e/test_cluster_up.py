@@ -174,7 +174,7 @@ def test_a_double_click_on_send_makes_one_command(cluster, browser):
 
 def test_only_a_targets_own_application_reports_on_a_persons_command(cluster, cli):
     where = ("--cluster", cluster.access["addresses"])
-    sent = cli("send", "close gate 7", "--to", 7, "--wait", "delivered", *where, "--json")
-    later = cli("send", "open gate 7", "--to", 7, "--wait", "delivered", *where, "--json")
+    sent = cli("send", "close: gate 7", "--to", 7, "--wait", "delivered", *where, "--json")
+    later = cli("send", "open: gate 7", "--to", 7, "--wait", "delivered", *where, "--json")
     assert [command["receipts"][0]["state"] for command in (sent, later)] == ["delivered"] * 2
     assert not cli("status", "--command", sent["ticket"], *where, "--json")["confirmed"]

@@ -25,7 +25,7 @@ def send(browser, text, targets="", expiry="never"):
     browser.find_element(By.ID, "text").send_keys(text)
     browser.find_element(By.ID, "targets").send_keys(targets)
     browser.find_element(By.ID, "expiry").send_keys(expiry)
-    browser.find_element(By.ID, "send-button").click()
+    browser.find_element(By.ID, "send-button").send_keys(Keys.ENTER)
 
 
 def test_a_command_goes_from_queued_to_accepted_to_confirmed(stranded_console, browser, cli):
@@ -34,7 +34,7 @@ def test_a_command_goes_from_queued_to_accepted_to_confirmed(stranded_console, b
     await_text(browser, "#summary", "Founders not heard from")
     assert console.token not in browser.current_url
 
-    send(browser, "close gate 2", targets=str(gate.id))
+    send(browser, "close: gate 2", targets=str(gate.id))
     await_text(browser, "#commands .state", "queued")
     assert text_of(browser, "#commands .reason").startswith("This node hears no other node")
     for relay in console.mesh.relays:
@@ -43,7 +43,7 @@ def test_a_command_goes_from_queued_to_accepted_to_confirmed(stranded_console, b
     await_text(browser, "#commands .detail", "accepted at index 1; node 2: delivered")
     gate.call("POST", "/v1/log/1/done")
     await_text(browser, "#commands .state", "confirmed")
-    await_text(browser, "#log", "close gate 2")
+    await_text(browser, "#log", "close: gate 2")
     await_text(browser, "#summary", "The order was last seen working")
 
     fetched = browser.execute_script("return performance.getEntriesByType('resource').map(entry => entry.name)")
@@ -52,7 +52,7 @@ def test_a_command_goes_from_queued_to_accepted_to_confirmed(stranded_console, b
     await_text(browser, "#summary", "does not answer")
 
 
-def test_it_asks_for_the_token_shows_refusals_and_keeps_markup_as_text(lone_console, browser):
+def test_the_page_asks_for_the_token_shows_refusals_and_keeps_markup_as_text(lone_console, browser):
     browser.get(lone_console.url + "/#details")
     await_text(browser, "#sign-in", "token")
     browser.find_element(By.ID, "token").send_keys("wrong\n")
@@ -96,7 +96,7 @@ def test_a_command_with_no_answer_goes_out_once_however_often_its_row_tries(lone
     cut_link(browser, has_arrived)
     send(browser, "close gate 7")
     await_text(browser, "#send-problem", "No answer")
-    browser.find_element(By.ID, "send-button").click()
+    browser.find_element(By.ID, "send-button").send_keys(Keys.ENTER)
     try_again(browser)
     eventually(lambda: browser.execute_script("return window.posts") == 2)
     browser.refresh()
@@ -138,7 +138,7 @@ def test_a_close_is_no_repeat_once_the_log_has_gone_on_past_the_one_whose_answer
     assert lone_console.texts(3) == ["close", "open", "close"]
 
 
-def test_nor_is_it_if_that_one_left_the_newest_while_the_page_was_away(lone_console, browser):
+def test_a_close_is_no_repeat_if_the_lost_one_left_the_newest_while_the_page_was_away(lone_console, browser):
     open_page(browser, lone_console)
     browser.execute_script("""window.real = window.fetch;
         window.fetch = async (path, options) => {
@@ -229,7 +229,7 @@ def test_a_failed_command_that_has_left_the_newest_still_shows_later_reports(mes
 def test_the_log_names_the_units_that_a_command_to_a_zone_leaves_out(lone_console, browser):
     open_page(browser, lone_console)
     assert browser.execute_script("""return import("./roster.js").then(({ addressOf }) =>
-        addressOf({ zone: "north", zone_except: [3] }, []))""")[0] == "to zone:north except node 3"
+        addressOf({ zone: "north", zone_except: [3], targets: [] }))""")[0] == "to zone:north except node 3"
 
 
 def test_a_token_in_base_64_opens_the_page(lone_console, browser, cli):
@@ -241,7 +241,7 @@ def test_a_token_in_base_64_opens_the_page(lone_console, browser, cli):
     assert not text_of(browser, "#sign-in-problem")
 
 
-def test_it_sends_through_a_proxy_that_changes_the_host(lone_console, browser):
+def test_the_page_sends_through_a_proxy_that_changes_the_host(lone_console, browser):
     browser.get(f"{behind_nginx(lone_console)[1]}/#token={lone_console.token}&details")
     await_text(browser, "#title", "1")
     send(browser, "close gate 7")
@@ -279,9 +279,9 @@ def test_the_banner_tells_of_a_cut_and_the_list_says_what_it_cost(mesh, browser)
 
     # The first may be stamped, and then cannot expire.
     for number in range(1, 6):
-        browser.find_element(By.ID, "urgent").click()
-        send(browser, f"close {number}", targets="3 4", expiry="5 s")
-        await_text(browser, "#commands .payload", f"close {number}")
+        browser.find_element(By.ID, "urgent").send_keys(Keys.SPACE)
+        send(browser, f"hold {number}", targets="3 4", expiry="5 s")
+        await_text(browser, "#commands .payload", f"hold {number}")
         eventually(lambda: text_of(browser, "#commands .state") in ("pending", "expired"))
         assert "is cut off" in text_of(browser, "#commands .reason")
         assert re.fullmatch(r"\d\d:\d\d:\d\d · to node 3, node 4 · urgent · expiry 5 s",
@@ -331,7 +331,7 @@ def test_a_zone_a_failure_and_a_silent_unit_show_in_the_list_and_the_table(named
 
     assert gate.call("POST", "/v1/state", battery=9, state="<b>shut").status == 200
     assert not is_wider_than_phone(browser)
-    browser.find_element(By.ID, "other-view").click()
+    browser.find_element(By.ID, "other-view").send_keys(Keys.ENTER)
     await_text(browser, ".unit", "silent")
     assert "siren-5" in text_of(browser, ".unit")
     assert not is_wider_than_phone(browser)
@@ -357,7 +357,7 @@ def test_a_name_of_digits_and_spaces_is_not_taken_for_ids(make_mesh, browser):
 def test_a_hand_off_that_another_console_took_first_is_overridden(mesh, browser):
     open_page(browser, mesh.consoles[0])
     browser.find_element(By.ID, "subject").send_keys("sector-3")
-    browser.find_element(By.ID, "quiet").click()
+    browser.find_element(By.ID, "quiet").send_keys(Keys.SPACE)
     await_text(browser, "#send", "Only if its subject has had no command since index 0")
     mesh.consoles[1].send(b"I have it", subject="sector-3")
     await_text(browser, "#log", "I have it")

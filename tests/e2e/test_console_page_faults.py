@@ -5,9 +5,8 @@ import signal
 import uuid
 
 import pytest
-from live_mesh import eventually
+from live_mesh import SPEED, eventually
 from pages import await_text, lose_next_answer, text_of, texts_of
-from selenium.webdriver.common.by import By
 from test_console_page import await_empty_form, cut_link, open_page, send, try_again
 
 
@@ -52,6 +51,7 @@ def test_a_new_close_never_borrows_the_fate_of_one_whose_answer_was_lost(mesh, b
     report(gate, 1, "done")
     await_rows(browser, ("close", "confirmed"))
     console.kill()
+    eventually(lambda: other.log(1)[0]["age_min_s"] > 3 * SPEED)  # so that the next is surely later, on a slow host too
     other.send(b"open", targets=gate.id)
     boot(console, in_reach=emptied, emptied=emptied)
     send(browser, "close", targets=str(gate.id))
@@ -148,59 +148,3 @@ def test_an_emptied_node_that_hears_nobody_says_that_it_cannot_tell(mesh, browse
     open_page(browser, relay)
     await_text(browser, "#summary", "hears no other node, so it cannot tell")
     assert "not founded" not in text_of(browser, "body") and "provision" not in text_of(browser, "body")
-
-
-def hand_off(browser, verb):
-    browser.execute_script("document.getElementById('send').reset()")
-    browser.find_element(By.ID, "subject").send_keys("sector-3")
-    send(browser, verb)
-
-
-def test_a_take_or_release_either_takes_effect_or_is_refused_with_the_holder(mesh, browser, cli, repository):
-    ours, theirs = mesh.consoles
-
-    def holder():
-        return mesh.spawn("--data", ours.data, "who", "sector-3",
-                          program=repository / "examples/handoff/handoff.py").stdout.read().strip()
-
-    def send_from(console, verb, *more, code=0):
-        return cli("send", verb, "--subject", "sector-3", "--data", console.data, "--wait", "delivered", *more,
-                   code=code)
-
-    eventually(lambda: all(console.status()["caught_up"] for console in mesh.consoles))
-    send_from(theirs, "take", "--if-quiet-since", 0)
-    ours.log(1)
-    assert holder() == "sector-3 is held by console 2"
-    open_page(browser, ours)
-    await_text(browser, "#log", "take")
-    for verb in "take", "release":
-        hand_off(browser, verb)
-        await_text(browser, "#send-answer", 'Not sent: console 2 holds "sector-3"')
-        assert "console 2 holds" in send_from(ours, verb, code=1).stderr
-    assert rows(browser) == []
-
-    send_from(theirs, "release", "--if-quiet-since", 1)
-    await_text(browser, "#log", "release")
-    hand_off(browser, "Take")
-    await_text(browser, "#send-answer", 'exactly as "take"')
-    hand_off(browser, "take")
-    await_rows(browser, ("take", "accepted"))
-    assert ours.texts(3) == ["take", "release", "take"] and holder() == "sector-3 is held by console 1"
-
-
-def test_a_hand_off_needs_a_condition_and_its_retry_gets_its_own_fate(mesh):
-    ours, theirs = mesh.consoles
-    eventually(lambda: all(console.status()["caught_up"] for console in mesh.consoles))
-    about = {"subject": "sector-3", "wait": "delivered"}
-    assert "if quiet since 0" in ours.submit(b"take", **about).json["message"]
-    ours.send(b"take", if_quiet_since=0, retry_key="first", **about)
-    ours.send(b"release", if_quiet_since=1, **about)
-    theirs.log(2)
-    theirs.send(b"take", if_quiet_since=2, **about)
-    ours.log(3)
-    assert ours.send(b"take", if_quiet_since=0, retry_key="first", **about)["index"] == 1
-    refusal = ours.submit(b"take", if_quiet_since=3, **about)
-    assert refusal.refusal == (409, "held") and refusal.json["holders"] == [2]
-    assert ours.submit(b"take", if_quiet_since=2, **about).json["error"] == "overridden"
-    assert ours.send(b"take", handoff="false", **about)["if_quiet_since"] is None
-    assert ours.send(b"release", subject="water")["if_quiet_since"] is None

@@ -63,7 +63,10 @@ def test_a_map_shows_a_gates_state_then_its_failure_and_its_silence(make_mesh, c
         assert gate_shown_as("SILENT").find("detail/status") is None
 
     piped = mesh.spawn("bridge", "--cot", "-", "--data", console.data)
-    assert checked(piped.stdout.readline()).get("uid").endswith(".1")
+    one_read = "".join(piped.stdout.readline() for _ in mesh.nodes)
+    # Servers either cut a read after each event, or put it whole into an element of their own.
+    assert [checked(piece + "</event>").get("uid")[-1] for piece in one_read.split("</event>")[:-1]] == list("123")
+    assert len(ElementTree.fromstring(f"<all>{one_read}</all>")) == 3
 
 
 def test_what_cannot_be_shown_is_refused(lone_console, cli):

@@ -47,7 +47,7 @@ class Split:
     def go_on(self) -> None:
         self.mesh.swap(self.lost, self.survivors)
         ids = sorted(node.id for node in self.lost)
-        eventually(lambda: sorted(self.console.status()["voters_missing"]) == ids)
+        self.console.await_pause_for(ids)
         self.cli("go-on", "--data", self.console.data, "--view", self.console.status()["view"],
                  "--gone", ",".join(map(str, ids)), "--timeout", PATIENCE_S)
 
@@ -325,7 +325,7 @@ def test_a_condition_that_gives_only_an_index_of_the_other_history_is_refused(sp
     assert split.console.submit(b"open", subject="gate", if_quiet_since=closing["cursor"]).status == 200
 
 
-def test_nor_is_it_sent_by_an_emptied_console_that_learns_of_the_split_later(split: Split) -> None:
+def test_an_emptied_console_that_learns_of_a_split_later_sends_no_condition_of_the_other_side(split: Split) -> None:
     split.part()
     split.go_on()
     console, *relays = split.survivors

@@ -1,5 +1,6 @@
 """What still works at units that no whole mesh is left to help."""
 
+import json
 import sqlite3
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
@@ -31,7 +32,7 @@ def test_a_reader_goes_on_from_an_entry_that_no_node_can_refill(lone_console: Li
 
 
 @open_bug
-def test_also_if_that_entry_shares_its_signature_with_the_next(lone_console: LiveNode) -> None:
+def test_a_reader_goes_on_from_a_lost_entry_that_shares_its_signature_with_the_next(lone_console: LiveNode) -> None:
     def packed() -> list[dict]:
         with ThreadPoolExecutor(16) as pool:
             last = max(pool.map(lambda _: lone_console.send(b"close", wait="delivered")["index"], range(16)))
@@ -41,6 +42,23 @@ def test_also_if_that_entry_shares_its_signature_with_the_next(lone_console: Liv
     lone_console.send(b"later", wait="delivered")
     lose_entry(lone_console, read["index"])
     promise(lone_console.call("GET", "/v1/log", stale="true", after=read["cursor"]).status == 200)
+
+
+def test_a_damaged_entry_holds_up_no_inbox_and_the_command_that_it_leaves_in_doubt_comes_with_its_repair(
+        mesh: LiveMesh) -> None:
+    console, gate = mesh.consoles[0], mesh.relays[0]
+    for text in (b"open", b"close", b"sound"):
+        console.send(text, targets=gate.id, wait="delivered")
+    cursor = gate.log(3)[0]["cursor"]
+    others = [node for node in mesh.nodes if node is not gate]
+    mesh.swap(others, [])
+    lose_entry(gate, 1)
+    answer = gate.call("GET", "/v1/inbox", stale="true", after=cursor)
+    assert [line.get("text") for line in answer.lines] == ["sound", None]
+    for node in others:
+        node.start()
+    with gate.open("GET", "/v1/inbox", follow="true", after=answer.lines[-1]["cursor"]) as follower:
+        assert json.loads(follower.readline())["text"] == "close"
 
 
 def test_an_event_reaches_a_dropped_console_beside_it_while_the_order_stands(mesh: LiveMesh) -> None:

@@ -1,4 +1,4 @@
-"""The examples of a hand-off and of a sequence, on a running cluster, through cuts and restarts."""
+"""The example of a sequence, on a running cluster, through cuts and restarts."""
 
 import json
 import subprocess
@@ -56,37 +56,6 @@ def field(emberline, tmp_path):
         for node in NODES:
             made.await_caught_up(node)
         yield made
-
-
-def test_two_consoles_never_both_take_a_sector(field, repository, cli):
-    def start(console, verb, *options):
-        return subprocess.Popen([sys.executable, repository / "examples/handoff/handoff.py", "--data",
-                                 field.row(console)["data"], *options, verb, "sector-3"], stdout=subprocess.PIPE,
-                                text=True)
-
-    def outcome(process):
-        return process.communicate()[0].strip(), process.returncode
-
-    # Each has seen it free, and has its command on the way.
-    field.cut_off(2)
-    assert outcome(start(2, "take", "--timeout", "1")) == ("", 4)
-    assert outcome(start(1, "take")) == ("sector-3 is held by console 1", 0)
-    rival = start(2, "take")
-    eventually(lambda: len(field.ask(2, "/v1/commands")) == 2)
-    field.cut_off()
-    assert outcome(rival) == ("sector-3 is held by console 1", 1)
-    assert "overridden" in [entry["verdict"] for entry in field.ask(2, "/v1/log?subject=sector-3")]
-
-    assert outcome(start(2, "release")) == ("sector-3 is held by console 1", 1)
-    for verb in "take", "release":
-        refused = cli("send", verb, "--subject", "sector-3", "--data", field.row(2)["data"], code=1)
-        assert "console 1 holds" in refused.stderr
-
-    field.restart(1)
-    assert outcome(start(1, "who")) == ("sector-3 is held by console 1", 0)
-    assert outcome(start(1, "release")) == ("sector-3 is free", 0)
-    eventually(lambda: outcome(start(2, "who"))[0] == "sector-3 is free")
-    assert sorted(outcome(racer)[1] for racer in [start(1, "take"), start(2, "take")]) == [0, 1]
 
 
 def test_sirens_keep_their_turns_or_stay_silent(field, repository, cli, tmp_path):

@@ -55,13 +55,13 @@ def gate(mesh, repository):
 
 def test_each_command_moves_the_gate_once_across_kills_of_controller_and_node(gate):
     gate.start("--open-within", 3600)
-    assert gate.order(b"open gate 3", wait="confirmed").status == 200
+    assert gate.order(b"open: gate 3", wait="confirmed").status == 200
     gate.kill()
-    gate.mesh.consoles[0].send(b"close gate 4", targets=4)
+    gate.mesh.consoles[0].send(b"close: gate 4", targets=4)
     gate.start()
     gate.node.kill()
     gate.node.start()
-    assert gate.order(b"Close gate 3", wait="confirmed").status == 200
+    assert gate.order(b"Close: gate 3", wait="confirmed").status == 200
     assert gate.moves() == ["open", "close"]
 
 
@@ -183,6 +183,9 @@ def test_a_command_that_the_mesh_held_up_past_its_expiry_never_moves_the_gate(ga
     absent = [node for node in gate.mesh.nodes if node not in (console, gate.node)]
     for node in absent:
         node.process.send_signal(signal.SIGSTOP)
+    # The medium waits for them at first, and that wait would count towards the command's age.
+    stopped = console.status()["mesh_time"]
+    eventually(lambda: console.status()["mesh_time"] > stopped + 100)
     sent = cli("send", "open", "--to", gate.node.id, "--expiry", 5, "--wait", "queued", "--data", console.data,
                "--json")
     first = gate.node.log(1, start=gate.node.status()["delivered"])[0]
@@ -205,7 +208,7 @@ def test_a_move_that_hangs_is_given_up_and_the_next_command_is_obeyed(gate):
 
 
 @pytest.mark.parametrize("first, last", [("open", "close"), ("close", "open")])
-def test_an_emptied_gate_takes_the_last_position_of_its_zone_and_replays_nothing(named_mesh, repository, first, last):
+def test_an_emptied_gate_takes_the_last_position_of_its_zone_only_if_that_is_safe(named_mesh, repository, first, last):
     gate, console = Gate(named_mesh, repository / "examples/gate/gate.py"), named_mesh.consoles[0]
     named_mesh.send_until_live_at(gate.node)
     gate.start("--open-within", 3600)
@@ -213,15 +216,17 @@ def test_an_emptied_gate_takes_the_last_position_of_its_zone_and_replays_nothing
         assert gate.order(text, wait="confirmed").status == 200
     gate.kill()
     gate.node.kill()
-    console.send(last, targets="zone:gates")
+    missed = console.send(last, targets="zone:gates")
     gate.saved.unlink()
     shutil.rmtree(gate.node.data)
     gate.node.start()
     gate.start()
-    eventually(lambda: len(gate.moves()) > 2)
+    receipt = eventually(lambda: [one for one in console.command(missed)["receipts"] if one["state"] == "done"
+                                  or "reason" in one])[0]
+    assert receipt.get("reason") == {"close": None, "open": "older than this unit"}[last]
     live = gate.mesh.send_until_live_at(gate.node)
     eventually(lambda: gate.node.log(1, start=live["index"])[0]["age_s"] > 30)  # long enough to have acted again
-    assert gate.moves() == [last, first, last]
+    assert gate.moves() == [last, first, *["close"] * (last == "close")]
 
 
 def test_a_gate_goes_on_where_its_node_was_started_at_the_present(gate, cli):
@@ -277,7 +282,7 @@ def test_a_swapped_gate_closes_and_the_old_unit_is_commanded_no_more(make_mesh, 
     field = Field(make_mesh(consoles=3, relays=6), cli)
     field.found()
     field.rows[8] = "relay,,south"
-    field.provision("--unawaited", code=4)
+    field.provision(code=4)
     field.switch_on(field.new)
     field.await_enrolment(field.new)
     field.base.send("open", targets="zone:north", wait="delivered")
@@ -296,7 +301,7 @@ def test_a_swapped_gate_closes_and_the_old_unit_is_commanded_no_more(make_mesh, 
     field.gate.bundle, field.gate.data = old
     field.gate.start()
     for target in field.gate.id, "zone:north":
-        field.gate.log(field.base.send("open for the new unit", targets=target)["index"])
+        field.gate.log(field.base.send("open: for the new unit", targets=target)["index"])
     eventually(lambda: field.gate.status()["caught_up"])
     assert [line.get("text") for line in field.gate.call("GET", "/v1/inbox").lines] == ["open", "close", None]
 

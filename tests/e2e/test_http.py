@@ -182,5 +182,5 @@ def test_a_proxys_own_answer_decides_nothing(stranded_console, cli):
     assert "HTTP status 504" in timed_out and f"--retry-key {command['retry_key']}" in timed_out
     cli("send", "", *proxied, code=2)  # the node's own refusal
     stranded_console.kill()
-    assert "HTTP status 502" in cli("send", "close gate 7", *proxied, code=4).stderr
+    assert "HTTP status 502" in cli("send", "close gate 7", *proxied, code=3).stderr  # at reading the clock
     cli("status", *proxied, code=3)

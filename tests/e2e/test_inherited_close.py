@@ -1,19 +1,13 @@
 """A gate in a successor mesh."""
 
-from live_mesh import eventually
-from open_bug import open_bug, promise
-from test_gate import Gate
 from test_true_records import gate_in_successor
 
 
-def test_it_carries_out_the_close_that_it_had_missed(mesh, cli, repository):
-    gate_in_successor(mesh, cli, b"open", b"close")
-    gate = Gate(mesh, repository / "examples/gate/gate.py")
-    gate.start()
-    assert eventually(gate.moves) == ["close"]
-
-
-@open_bug
-def test_its_inbox_offers_that_to_any_reader(mesh, cli):
-    gate = gate_in_successor(mesh, cli, b"close")
-    promise(gate.call("GET", "/v1/inbox", stale="true", follow="false").lines[0].get("text") == "close")
+def test_a_gates_inbox_offers_nothing_inherited_and_the_operator_is_told_of_the_close_that_it_had_missed(mesh, cli):
+    old, old_mesh = mesh.consoles[0], mesh.consoles[0].status()["mesh"]
+    gate = gate_in_successor(mesh, cli, b"open", b"close")
+    [end] = gate.call("GET", "/v1/inbox", stale="true", follow="false").lines
+    assert end["incident_began_at"] == 2
+    words = cli("successor", "nodes.csv", "--out", "heirs", "--bundle", old.bundle, "--data", old.data,
+                "--abandon-mesh", old_mesh).stdout
+    assert f"     2  to {gate.id}: close\n" in words and ": open" not in words

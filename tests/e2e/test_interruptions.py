@@ -150,8 +150,8 @@ def test_starting_a_successor(interrupt: Interrupt, lone_console: LiveNode, tmp_
 
 def test_revoking(run_killed: Cli, lone_console: LiveNode, cli: Cli, tmp_path: Path) -> None:
     """The mesh remembers, so here each run goes on from where the last was killed."""
-    (tmp_path / "roster.csv").write_text(ROSTER)
-    cli("provision", "roster.csv", "--unawaited", code=4)
+    (tmp_path / "roster.csv").write_text(ROSTER.replace("south", ""))
+    cli("provision", "roster.csv")
     words = ("revoke", 2, "--data", lone_console.data, "--timeout", PATIENCE_S)
     answer = next(run.stdout for step in itertools.count(1) if (run := run_killed(step, *words)).stdout)
     assert json.loads(answer) == {"done": True, "revoked": [2], "orders": 1, "orders_in_force": 1, "key": 1}
@@ -159,8 +159,8 @@ def test_revoking(run_killed: Cli, lone_console: LiveNode, cli: Cli, tmp_path: P
 
 def test_updating_a_register(run_killed: Cli, lone_console: LiveNode, cli: Cli, tmp_path: Path) -> None:
     register, words = tmp_path / "bundles/mesh.json", ("revoke", "--update-register", "--data", lone_console.data)
-    (tmp_path / "roster.csv").write_text(ROSTER)
-    cli("provision", "roster.csv", "--unawaited", code=4)
+    (tmp_path / "roster.csv").write_text(ROSTER.replace("south", ""))
+    cli("provision", "roster.csv")
     backup = register.read_text()
     cli("revoke", 2, "--data", lone_console.data, "--timeout", PATIENCE_S)
     current = read(register)

@@ -63,6 +63,7 @@ def test_a_kept_folder_opens_with_its_log_retry_keys_and_vote(kept, console):
     assert [command["index"] for command in send_history(console)] == [1, 2]
     console.send(b"new")
     assert console.texts(len(texts) + 1) == ["sound siren", "close gate", *texts[2:], "new"]
+    assert not list(console.data.rglob("damaged-*"))
 
 
 @pytest.mark.parametrize("kept", ALL, ids=lambda path: path.name)
@@ -97,7 +98,7 @@ def test_a_kept_mesh_has_its_names_and_conditions(console):
 def test_a_kept_register_signs_the_next_order_and_writes_new_bundles(kept, console, cli, tmp_path):
     shutil.copytree(kept / "register", tmp_path / "bundles", dirs_exist_ok=True)
     orders = console.status()["orders"]
-    count = 1 if kept.name < "format-4" else 2  # its names are an order too
+    count = {"format-4": 2, "format-5": 3}.get(kept.name, 1)  # its names, and then its added units, are orders too
     assert (orders["count"], orders["key"]) == (count, count)
     assert cli("revoke", "gate-2", "--data", console.data, "--json")["key"] == count + 1
     (tmp_path / "more.csv").write_text("id,role\n4,console\n")
@@ -117,7 +118,7 @@ def keep_folder(program, scratch):
         mesh.start()
         [console] = mesh.consoles
         send_history(console)
-        run("provision", "roster.csv")
+        run("provision", "roster.csv", "--data", console.data)
         run("provision", "roster.csv", "--rename", "--data", console.data)
         index = console.send(b"leave", targets="zone:north", subject="sector-3", wait="accepted")["index"]
         assert console.call("POST", f"/v1/log/{index}/failed", reason="jammed").status == 200
@@ -127,7 +128,7 @@ def keep_folder(program, scratch):
         eventually(lambda: console.command(packed[-1])["state"] == "accepted")
         kept = KEPT / f"format-{console.status()['disk_format']}"
         console.stop()
-        shutil.copytree(console.bundle, kept / "bundle")
+        shutil.copytree(console.bundle, kept / "bundle", ignore=shutil.ignore_patterns("last-data-folder"))
         shutil.copytree(console.data, kept / "data")
         shutil.copytree(scratch / "bundles", kept / "register", ignore=shutil.ignore_patterns("[0-9]*"))
         run("log", "export", kept / "log.jsonl", "--bundle", console.bundle, "--data", console.data)

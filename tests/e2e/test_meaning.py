@@ -71,9 +71,9 @@ def test_a_log_in_which_an_urgent_command_passed_others_can_be_imported(make_mes
     console, siren = mesh.consoles[0], mesh.relays[1]
     mesh.start_with_queued([{"targets": "2,3", "retry_key": "a"}, {"targets": "zone:north", "urgent": "true"}])
     close, passed = siren.log(2)
-    assert len(close["overtaken"]) == len(passed["passed_by"]) == 1
-    assert (passed["targets"], passed["verdict"], passed["authenticated"]) == ([3], "applies", True)
-    console.log(2)
+    assert (passed["superseded_at"], passed["verdict"], passed["authenticated"]) == (None, "applies", True)
+    passed = console.log(2)[1]  # which knows the other unit's zones
+    assert (passed["targets"], passed["superseded_at"], passed["superseded_by"]) == ([3], [2], [close["index"]])
     cli("log", "export", "log.jsonl", "--data", console.data)
     siren.stop()
     cli("log", "import", "log.jsonl", "--bundle", siren.bundle, "--data", mesh.folder / "fresh")

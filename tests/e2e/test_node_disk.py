@@ -106,3 +106,17 @@ def test_a_node_says_that_its_radio_is_gone_and_goes_on_when_it_is_back(mesh):
     console.send(b"after", wait="queued")
     mesh.start_medium()
     assert mesh.relays[0].texts(2) == ["before", "after"]
+
+
+def test_a_unit_whose_card_is_full_does_not_call_its_old_log_fresh(mesh):
+    console, gate = mesh.consoles[0], mesh.relays[0]
+    gate.log(console.send("open")["index"])
+    gate.set_disk_full(True)
+    index = console.send("close", wait="delivered")["index"]
+    eventually(lambda: console.log(1, index)[0]["age_min_s"] > 15)
+    console.send("later")
+    status = eventually(lambda: (status := gate.status())["newest_index"] > index and status)
+    assert not status["caught_up"]
+    gate.set_disk_full(False)
+    eventually(lambda: gate.status()["caught_up"])
+    assert gate.status()["delivered"] > index

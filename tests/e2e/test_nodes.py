@@ -34,8 +34,9 @@ def test_another_console_sees_each_units_state_and_last_command(named_mesh, cli)
     assert (rows[7]["last_command"], rows[7]["last_command_known"]) == (None, True)
 
     table = cli("nodes", "zone:north", "--no-wait", "--data", other.data, code=1).stdout.splitlines()
-    assert table[1].endswith('80%      closed  2, done: "close"') and "SILENT" in table[3]
-    assert table[4] == "3 units: 2 heard, 1 silent."
+    assert table[1].endswith('80%      closed  1, delivered: "sound"; then 2, done: "close"')
+    assert "FAILED" in table[2] and "SILENT" in table[3]
+    assert table[4] == "3 units: 2 heard, 1 silent. 1 in trouble."
     cli("nodes", "gate-3", "--no-wait", "--data", other.data)
 
 
@@ -49,4 +50,5 @@ def test_what_cannot_be_answered_or_carried_is_refused(named_mesh):
     assert [row["name"] for row in console.call("GET", "/v1/roster").lines] == [
         "base", None, "Gate 3", "siren-4", "siren-5", "gate-6", None]
     assert gate.call("GET", "/v1/roster").lines == [
-        {"node": 3, "name": "Gate 3", "zones": ["gates", "north"], "kind": None, "latitude": None, "longitude": None}]
+        {"node": 3, "name": "Gate 3", "zones": ["gates", "north"], "kind": None, "topics": ["gate", "siren"],
+         "any_topic": True, "latitude": None, "longitude": None}]

@@ -128,7 +128,7 @@ def test_an_expiry_that_cannot_be_judged_does_not_keep_a_later_command_from_its_
     assert [(entry.get("text"), entry.get("expired")) for entry in entries] == [("survey", True), ("close", False)]
 
 
-def test_nor_does_it_if_both_were_delivered_before_the_node_restarted(mesh: LiveMesh) -> None:
+def test_a_doubted_expiry_keeps_no_later_command_back_if_both_were_delivered_before_a_restart(mesh: LiveMesh) -> None:
     console, gate = mesh.consoles[0], mesh.relays[-1]
     mesh.send_until_live_at(gate)
     first = console.send(b"survey", expiry_s=86400)["index"]

@@ -19,11 +19,3 @@ def setting_the_scene() -> Iterator[None]:
         yield
     except AssertionError as failure:
         raise RuntimeError("the test failed before it came to its bug") from failure
-
-
-@open_bug("that many units could not answer within one census")
-def test_a_console_checks_the_links_of_801_units(make_mesh) -> None:
-    with setting_the_scene():
-        [console] = make_mesh(consoles=1, relays=800).consoles
-        console.start()
-    assert console.call("POST", "/v1/links").status == 200

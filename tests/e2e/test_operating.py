@@ -188,10 +188,10 @@ def test_a_successor_mesh_goes_on_from_one_nodes_log(mesh, cli):
     assert chosen.call("GET", "/v1/log", mesh=old_mesh).refusal == (409, "other_mesh")
 
 
-def test_the_answer_names_a_target_that_was_never_provisioned(lone_console, cli):
+def test_a_target_that_was_never_provisioned_is_refused_by_its_id(lone_console, cli):
     where = ("--data", lone_console.data)
-    assert "roster has no unit 77" in cli("send", "close", "--to", 77, *where).stdout
-    assert cli("send", "close", "--to", "1,77", *where, "--json")["not_on_roster"] == [77]
+    for targets in 77, "1,77":
+        assert "roster has no unit 77" in cli("send", "close", "--to", targets, *where, code=2).stderr
 
 
 def test_signing_off_lists_a_command_that_expires_meanwhile(stranded_console):

@@ -20,14 +20,14 @@ def fate(console, sent):
     return console.command(sent)
 
 
-def test_urgent_commands_to_other_units_cancel_no_zones_command(field: Field):  # noqa: F811
+def test_urgent_commands_to_other_units_supersede_no_zones_command(field: Field):  # noqa: F811
     others = leave_alone(field)
     sent = field.truck.send("close", targets="zone:north", wait="queued")
-    for unit in range(10, 19):
-        field.truck.send("stop", targets=unit, urgent="true", wait="queued")
+    for unit in [6, 7] * 5:
+        field.truck.send("halt", targets=unit, urgent="true", wait="queued")
     for node in others:
         node.start()
-    assert fate(field.truck, sent)["state"] == "accepted"
+    assert field.truck.call("GET", f"/v1/commands/{sent['ticket']}", wait="accepted").json["superseded_at"] == []
 
 
 def test_a_long_command_to_a_name_that_has_moved_is_not_sent_again(field: Field):  # noqa: F811
@@ -39,9 +39,9 @@ def test_a_long_command_to_a_name_that_has_moved_is_not_sent_again(field: Field)
     assert (again["index"], again["repeat"]) == (first["index"], True)
 
 
-def test_a_single_try_that_is_cancelled_is_no_repeat(field: Field):  # noqa: F811
+def test_a_single_try_that_is_superseded_is_no_repeat(field: Field):  # noqa: F811
     others = leave_alone(field)
-    sent = field.truck.send("open", targets=4, retry_key="once", expiry_s=5, wait="queued")
+    sent = field.truck.send("open", targets=4, retry_key="once", wait="queued")
     field.truck.send("close", targets=4, urgent="true", wait="queued")
     for node in others:
         node.start()

@@ -57,7 +57,7 @@ def test_the_field_package_has_no_simulator_and_names_the_package_that_does(pack
         return set(re.findall(r"^  ([a-z][a-z-]+)  ", run(of, "--help").partition("Subcommands:")[2], re.M))
 
     assert subcommands(program) == {"install", "node", "send", "status", "log", "nodes", "sign-off", "act", "bridge",
-                                    "timeline", "radio-test"}
+                                    "timeline", "radio-test", "run", "sector", "warn", "test"}
     tools = subcommands(emberline) - subcommands(program)
     assert "sim" in tools
     for tool in tools:

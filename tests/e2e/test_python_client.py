@@ -24,7 +24,7 @@ def client(repository, tmp_path_factory):
     return module
 
 
-def test_it_sends_follows_across_a_restart_and_reports(client, named_mesh):
+def test_the_client_sends_follows_across_a_restart_and_reports(client, named_mesh):
     unit = named_mesh.relays[0]
     console, gate = client.Node(named_mesh.consoles[0].data), client.Node(unit.data)
     inbox = gate.inbox(follow=True)
@@ -71,15 +71,15 @@ def test_an_answer_that_is_cut_off_or_a_proxys_is_no_answer(client, tmp_path, an
         assert failure.value.retry_key
 
 
-def test_it_sends_no_token_to_another_machine_in_the_clear(client, monkeypatch):
+def test_the_client_sends_no_token_to_another_machine_in_the_clear(client, monkeypatch):
     monkeypatch.setattr(socket, "create_connection", lambda *_: pytest.fail("it connects"))
     with pytest.raises(ValueError, match="https"):
         client.Node(url="http://unit.invalid:7600", token="t").status()
 
 
 @pytest.mark.parametrize("third_console", [False, True])
-def test_its_retry_does_not_follow_that_of_a_later_urgent_command_from_send(client, make_mesh, emberline,
-                                                                            third_console):
+def test_the_clients_retry_does_not_follow_that_of_a_later_urgent_command_from_send(client, make_mesh, emberline,
+                                                                                    third_console):
     mesh = make_mesh(consoles=3, relays=4)
     lost, second, third = reversed(mesh.consoles)
     lost.start()
@@ -97,7 +97,8 @@ def test_its_retry_does_not_follow_that_of_a_later_urgent_command_from_send(clie
             node.start()
     eventually(lambda: second.status()["source"] and third.status()["source"])
     close(second, "--retry-key", urgent_key)
-    retry = client.Node((third if third_console else second).data).send(**opening, retry_key=key)
-    assert retry.state == "accepted"
+    with pytest.raises(client.Refused) as retry:
+        client.Node((third if third_console else second).data).send(**opening, retry_key=key)
+    assert (retry.value.error, retry.value.document["superseded_at"]) == ("overtaken", [4])
     log = second.log(second.send("end", wait="delivered")["index"])
     assert [entry["targets"] for entry in log if entry["text"] == "open"] == [[5]]

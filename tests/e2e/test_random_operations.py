@@ -82,8 +82,11 @@ class Incident:
     def add(self) -> None:
         if self.spares:
             node = self.spares.pop(self.chance.randrange(len(self.spares)))
-            self.rows[node] = self.new_row(node)
-            self.provision("--unawaited", code=4)  # its zone awaits it only once it is on
+            name, zone = self.new_row(node)
+            self.rows[node] = name, ""  # only a console can put it in a zone
+            self.provision()
+            self.rows[node] = name, zone
+            self.take_roster()
 
     def rename(self) -> None:
         for node in self.chance.sample(self.running, 2):

@@ -1,7 +1,10 @@
 """Nodes on their own clocks, with no medium. A busy host makes them miss slots, which only costs time."""
 
 import signal
+import select
 import socket
+import subprocess
+import termios
 import time
 
 import pytest
@@ -101,6 +104,61 @@ def test_an_unplugged_modem_expires_no_entry(trio, channel):
     assert not relay.log(1, start=index)[0]["expired"]
 
 
+def test_a_node_whose_modem_echoes_has_heard_nobody(trio, channel):
+    console = trio.nodes[0]
+    modem = channel.add(TcpModem(channel))
+    modem.echoes = True
+    use_kiss([console], [modem])
+    console.start()
+    eventually(lambda: modem.frames_given >= 3)
+    assert console.status()["radio"]["last_heard_s"] is None
+
+
+@pytest.mark.parametrize("change", ["9600", "icanon", "cstopb", "ixon", "opost", "crtscts"])
+def test_a_serial_line_gets_its_settings_back_after_another_program_changed_them(trio, channel, tmp_path, change):
+    modem = channel.add(SerialModem(channel, tmp_path / "modem"))
+    use_kiss(trio.nodes[:1], [modem])
+    trio.nodes[0].start()
+    eventually(lambda: modem.settings)
+    chosen = termios.tcgetattr(modem.ends[1])
+    subprocess.run(["stty", "-F", modem.path, change])
+    eventually(lambda: termios.tcgetattr(modem.ends[1]) == chosen)
+
+
+def test_a_serial_line_sends_again_after_another_program_stopped_its_output(trio, channel, tmp_path):
+    modem = channel.add(SerialModem(channel, tmp_path / "modem"))
+    use_kiss(trio.nodes[:1], [modem])
+    trio.nodes[0].start()
+    eventually(lambda: modem.settings)
+    termios.tcflow(modem.ends[1], termios.TCOOFF)
+    eventually(lambda: select.select([], [modem.ends[1]], [], 0)[1])
+
+
+OVERLAY = "mkdir lower layers/upper layers/work && mount -t overlay overlay data " \
+          "-o lowerdir=lower,upperdir=$PWD/layers/upper,workdir=$PWD/layers/work"
+
+
+@pytest.mark.parametrize("mounts, is_refused", [
+    pytest.param("mount -t tmpfs tmpfs data", True, id="tmpfs"),
+    pytest.param("mount -t ramfs ramfs data", True, id="ramfs"),
+    pytest.param(f"mount -t tmpfs tmpfs layers && {OVERLAY}", True, id="overlay"),
+    pytest.param(f"mount -t tmpfs tmpfs layers && {OVERLAY} && umount -l layers", True, id="hidden overlay"),
+    pytest.param(f"{OVERLAY},volatile", True, id="overlay that never syncs"),
+    pytest.param(OVERLAY, False, id="overlay on a disk"),
+])
+def test_a_data_folder_that_a_power_cut_would_erase_is_refused(trio, emberline, tmp_path, mounts, is_refused):
+    """The wrong --listen ends a node whose folder has passed."""
+    (tmp_path / "card").mkdir()
+    node = trio.nodes[0]
+    result = subprocess.run(
+        ["unshare", "--map-root-user", "--mount", "sh", "-c", f'mkdir data layers && {mounts} && exec "$@"', "sh",
+         emberline, "node", "--bundle", node.bundle, "--data", "data/1", "--radio", "udp:127.0.0.1:7400",
+         "--listen", "nowhere:nothing"], cwd=tmp_path / "card", capture_output=True, text=True)
+    assert result.returncode == 2, result.stderr
+    assert ("power cut would erase" if is_refused else "nowhere:nothing") in result.stderr
+    assert (node.bundle / "founder-entry").exists()
+
+
 def test_ages_and_expiries_are_in_real_seconds(trio):
     use_udp(trio.nodes, "127.255.255.255")
     console, *relays = trio.nodes
@@ -115,7 +173,7 @@ def test_ages_and_expiries_are_in_real_seconds(trio):
         relay.start()
     trio.send_until_live_at(relays[0])
     began = time.monotonic()
-    index = console.send("close gate 7", targets=relays[0].id, expiry_s=100, wait="accepted")["index"]
+    index = console.send("close", targets=relays[0].id, expiry_s=100, wait="accepted")["index"]
     accepted = time.monotonic()
     # A stopped process wakes to a clock that has run on.
     relays[0].process.send_signal(signal.SIGSTOP)

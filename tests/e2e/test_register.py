@@ -155,8 +155,8 @@ def test_an_old_register_revokes_nobody_by_name(revoke: Cli, lone_console: LiveN
     name("ridge", "gate")
     register.write_text(backup)
     assert "old copy" in revoke("gate", code=2).stderr
-    (tmp_path / "more.csv").write_text("id,role,zone\n4,relay,north\n")
-    cli("provision", "more.csv", "--unawaited", code=4)
+    (tmp_path / "more.csv").write_text("id,kind,zone\n4,sensor,north\n")
+    cli("provision", "more.csv", code=4)
     assert "old copy" in revoke("gate", code=2).stderr
     revoke("--update-register")
     revoke("gate")
@@ -271,7 +271,7 @@ def test_founders_are_not_replaced_before_their_mesh_may_have_begun(cli: Cli, tm
     assert (tmp_path / "bundles/2/founder-entry").exists()
 
 
-def test_nor_are_they_replaced_one_by_one(cli: Cli, tmp_path: Path) -> None:
+def test_founders_are_not_replaced_one_by_one_before_their_mesh_may_have_begun(cli: Cli, tmp_path: Path) -> None:
     (tmp_path / "roster.csv").write_text(ROSTER)
     cli("provision", "roster.csv")
     cli("provision", "roster.csv", "--replace", 2)
@@ -364,7 +364,8 @@ def test_a_successor_is_not_installed_unasked_on_a_unit_with_a_longer_log(mesh: 
     install(console)
 
 
-def test_nor_on_one_with_a_shorter_log_of_another_history(lone_console: LiveNode, cli: Cli, tmp_path: Path) -> None:
+def test_a_successor_is_not_installed_unasked_on_a_unit_with_a_shorter_log_of_another_history(
+        lone_console: LiveNode, cli: Cli, tmp_path: Path) -> None:
     console = lone_console
     console.send(b"shared", wait="delivered")
     old_mesh = console.status()["mesh"]

@@ -39,7 +39,7 @@ def bundles(provision: Cli, tmp_path: Path) -> Path:
 def test_later_bundles_have_the_founding_roster_and_their_own_enrolment_alone(bundles: Path, provision: Cli,
                                                                               tmp_path: Path) -> None:
     provision(ROSTER, "--replace", 2)
-    assert provision(MOVED + "4,console,post,east\n", "--replace", 1, "--unawaited", code=4)["to_install_again"] == []
+    assert provision(MOVED + "4,console,post,\n", "--replace", 1)["to_install_again"] == []
     assert not (bundles / "3").exists()
     for node in "124":
         assert read(bundles / node / "names.json") == read(tmp_path / "1/names.json")

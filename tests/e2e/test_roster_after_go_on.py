@@ -5,8 +5,7 @@ from typing import Any
 
 import pytest
 from live_mesh import PATIENCE_S, LiveMesh, LiveNode, eventually
-from test_cursors import Split
-from test_open_bugs import setting_the_scene
+from test_cursors import GIVEN_UP, Split
 from test_receipts import second_unit
 from test_roster_changes import Cli
 
@@ -31,12 +30,16 @@ def rename_on_the_lost_side(mesh: LiveMesh, cli: Cli) -> Split:
 
 def go_on_at(node: LiveNode, split: Split, code: int) -> Any:
     split.mesh.swap(split.lost, split.survivors)
+    return order_at(node, split, code=code).stdout
+
+
+def order_at(node: LiveNode, split: Split, *options: object, code: int) -> Any:
     ids = sorted(lost.id for lost in split.lost)
-    eventually(lambda: sorted(split.console.status()["voters_missing"]) == ids)
+    split.console.await_pause_for(ids)
     view = split.console.status()["view"]
     eventually(lambda: node.status()["view"] == view)
     return split.cli("go-on", "--data", node.data, "--view", view, "--gone", ",".join(map(str, ids)),
-                     "--timeout", 3 * PATIENCE_S, code=code).stdout
+                     "--timeout", 3 * PATIENCE_S, *options, code=code)
 
 
 def test_going_on_keeps_a_change_of_the_roster(mesh: LiveMesh, cli: Cli) -> None:
@@ -45,46 +48,76 @@ def test_going_on_keeps_a_change_of_the_roster(mesh: LiveMesh, cli: Cli) -> None
     assert "east-gate" in names_at(split.console)
 
 
-def test_at_a_relay_it_says_that_the_change_is_lacking(mesh: LiveMesh, cli: Cli) -> None:
+def test_a_relay_keeps_it_too_and_logs_it_before_any_command(mesh: LiveMesh, cli: Cli) -> None:
     split = rename_on_the_lost_side(mesh, cli)
-    assert "LACKS CHANGES OF THE ROSTER" in go_on_at(split.survivors[-1], split, code=4)
-    cli("provision", "nodes.csv", "--rename", "--data", split.console.data)
+    go_on_at(split.survivors[-1], split, code=0)
+    base = split.survivors[-1].status()["history"]["began_after"]
+    assert split.console.log(1, start=base + 1)[0]["verdict"] == "order"
     assert "east-gate" in names_at(split.console)
 
 
-def test_it_says_that_a_revocation_is_lacking(mesh: LiveMesh, cli: Cli) -> None:
+@pytest.mark.parametrize("timeout", [0, PATIENCE_S], ids=["interrupted", "finished"])
+def test_a_unit_that_only_the_lost_voters_revoked_stays_out(mesh: LiveMesh, cli: Cli, timeout: int) -> None:
     split = Split(mesh, cli)
     split.part()
-    cli("revoke", split.survivors[-1].id, "--data", split.stray.data, "--timeout", 0, code=4)
-    assert "LACKS A REVOCATION" in go_on_at(split.console, split, code=4)
+    relay, stolen = split.survivors[-2:]
+    cli("revoke", stolen.id, "--data", split.stray.data, "--timeout", timeout, code=0 if timeout else 4)
+    go_on_at(relay, split, code=0)
+    secret = split.console.send(b"secret")["index"]
+    assert relay.texts(secret)[-1] == "secret"
+    assert split.console.call("GET", "/v1/orders").json["orders"][0]["voided"] == [stolen.id]
+    assert split.console.status()["orders"]["key"] > stolen.status()["orders"]["key"]
+    assert stolen.status()["newest_index"] < secret
+    cli("revoke", "--data", split.console.data)
+
+
+def test_go_on_says_that_a_new_incident_is_lacking(mesh: LiveMesh, cli: Cli) -> None:
+    split = Split(mesh, cli)
+    split.part()
+    eventually(lambda: (status := split.stray.status())["pause"] is None and status["delivered"] == GIVEN_UP)
+    cli("new-incident", "--data", split.stray.data, "--after", GIVEN_UP)
+    assert "lacks the last `new-incident`" in go_on_at(split.console, split, code=0)
 
 
 def test_a_zone_awaits_a_unit_that_was_added_with_no_console(mesh: LiveMesh, cli: Cli) -> None:
     split = Split(mesh, cli)
     split.part()
-    (mesh.folder / "added.csv").write_text("id,role,zone\n1,console,\n99,relay,north\n")
-    cli("provision", "added.csv", "--unawaited", code=4)
+    (mesh.folder / "added.csv").write_text("id,kind,zone\n1,console,\n99,sensor,north\n")
+    cli("provision", "added.csv", code=4)
     split.go_on()
-    assert [receipt["target"] for receipt in split.console.send(b"close", targets="zone:north")["receipts"]] == [99]
+    assert [receipt["target"] for receipt in split.console.send(b"ping", targets="zone:north")["receipts"]] == [99]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the register has not seen that spare come on")
-def test_it_keeps_a_swap_that_was_made_with_no_console(mesh: LiveMesh, cli: Cli) -> None:
-    with setting_the_scene():
-        split = Split(mesh, cli)
-        split.part()
-        old = split.survivors[-1]
-        old.bundle = shutil.copytree(old.bundle, mesh.folder / "old-bundle")
-        cli("provision", "nodes.csv", "--replace", old.id)
+@pytest.mark.parametrize("is_swapped", [True, False], ids=["put in", "in its drawer"])
+def test_go_on_keeps_a_swap_that_was_made_with_no_console(mesh: LiveMesh, cli: Cli, is_swapped: bool) -> None:
+    """The survivors and the register are the same either way, so `go-on` must be told."""
+    split = Split(mesh, cli)
+    split.part()
+    old = split.survivors[-1]
+    old.bundle = shutil.copytree(old.bundle, mesh.folder / "old-bundle")
+    cli("provision", "nodes.csv", "--replace", old.id)
+    enrolments = []
+    if is_swapped:
         new = second_unit(mesh, old)
         new.start()
         enrolments = eventually(lambda: enrolments_at(split.stray))
         new.kill()
-        split.go_on()
+    mesh.swap(split.lost, split.survivors)
+    assert f"lacks the replacements of {old.id}." in order_at(split.console, split, code=2).stderr
+    assert "--not-swapped" in cli("go-on", "--data", split.console.data, code=1).stdout
+    assert "has no replacement" in order_at(split.console, split, "--swapped", split.unit.id, code=2).stderr
+    assert "ask another" in order_at(old, split, "--swapped", old.id, code=2).stderr
+    assert split.console.status()["history"]["name"] == "0000"
+
+    order_at(split.console, split, "--swapped" if is_swapped else "--not-swapped", old.id, code=0)
     assert enrolments_at(split.console) == enrolments
+    ticket = split.console.send(b"ping", targets=old.id)["ticket"]
+    told = split.console.call("GET", f"/v1/commands/{ticket}", wait="delivered", timeout_s=15).json
+    assert (told["receipts"][0]["state"] == "delivered") != is_swapped
+    assert old.status()["orders"]["standing"] == ("replaced" if is_swapped else "holder")
 
 
-def test_it_keeps_a_swap_whose_new_unit_was_lost_with_the_voters(mesh: LiveMesh, cli: Cli) -> None:
+def test_go_on_keeps_a_swap_whose_new_unit_was_lost_with_the_voters(mesh: LiveMesh, cli: Cli) -> None:
     split = Split(mesh, cli)
     split.part()
     old = split.survivors[-1]

@@ -85,15 +85,17 @@ def has_alarm(node: LiveNode, words: str) -> bool:
 
 
 def test_added_units_are_commanded_and_give_receipts_at_old_and_new_consoles(field: Field) -> None:
-    field.rows |= {3: "console,post,", 8: "gate,new-gate,north"}
-    answer = field.provision("--unawaited", code=PENDING)
-    assert (answer["added"], answer["pending"], answer["to_install_again"]) == ([3, 8], [8], [])
-    assert reached(field.base, "zone:north") == [4, 5]
+    field.rows |= {3: "console,post,", 8: "gate,new-gate,"}
+    answer = field.provision()
+    assert (answer["added"], answer["pending"], answer["to_install_again"]) == ([3, 8], [], [])
     for node in field.new, field.late_console:
         field.switch_on(node)
         field.await_enrolment(node)
+    field.rows[8] += "north"
+    field.late_console.log(field.change("--rename")["index"])
     for console in field.base, field.late_console:
         assert reached(console, "zone:north") == [4, 5, 8]
+        console.outlast_the_founding()
         for name, node in ("new-gate", field.new), ("east-gate", field.gate), ("post", field.late_console):
             sent = console.send(MACED, targets=name, wait="delivered")
             assert sent["proof"] == "macs" and node.log(1, sent["index"])[0]["authenticated"]
@@ -101,15 +103,26 @@ def test_added_units_are_commanded_and_give_receipts_at_old_and_new_consoles(fie
     assert field.base.status()["alarms"] == field.new.status()["alarms"] == []
 
 
+@pytest.mark.parametrize("kind", ["gate", "siren", "pump", "console"])
+def test_no_unit_that_acts_gets_a_zone_before_the_mesh_knows_of_it(cli: Cli, tmp_path: Path, kind: str) -> None:
+    roster = tmp_path / "roster.csv"
+    roster.write_text("id,role,kind,zone\n1,console,,\n2,relay,gate,north\n")
+    cli("provision", roster)
+    roster.write_text(f"id,role,kind,zone\n3,relay,{kind},north\n4,relay,,north\n5,relay,sensor,north\n")
+    assert "must be told of 3, 4 first" in cli("provision", roster, code=2).stderr
+    cli("provision", roster, "--unawaited", code=2)
+    assert not (tmp_path / "bundles/3").exists()
+
+
 def test_a_zone_is_not_confirmed_without_a_unit_that_is_said_to_be_in_it(field: Field) -> None:
-    field.rows |= {8: "gate,,north"}
-    assert field.provision("--unawaited", code=PENDING)["pending"] == [8]
+    field.rows |= {8: "sensor,,north"}
+    assert field.provision(code=PENDING)["pending"] == [8]
     words = field.cli("provision", "roster.csv", code=PENDING).stdout
     assert "NOT YET IN THEIR ZONES" in words and "Added" not in words
     assert field.provision("--replace", 7)["pending"] == [8]
     assert field.change()["pending"] == field.provision()["pending"] == []
 
-    sent = field.base.send("close", targets="zone:north")
+    sent = field.base.send("report", targets="zone:north")  # with no topic, all owe a report
     for gate in field.gate, field.other:
         [entry] = gate.log(1, start=sent["index"])
         assert gate.call("POST", f"/v1/log/{entry['cursor']}/done", stale="true").status == 200
@@ -119,9 +132,9 @@ def test_a_zone_is_not_confirmed_without_a_unit_that_is_said_to_be_in_it(field: 
 
 @pytest.mark.parametrize("is_added_offline_first", [False, True])
 def test_added_units_that_never_come_on_are_missed(field: Field, is_added_offline_first: bool) -> None:
-    field.rows |= {8: "gate,,north", 9: "relay,,"}
+    field.rows |= {8: "sensor,,north" if is_added_offline_first else "gate,,north", 9: "relay,,"}
     if is_added_offline_first:
-        field.provision("--unawaited", code=PENDING)
+        field.provision(code=PENDING)
         assert json.loads((field.folder / "1/node.json").read_text())["roster"][-2:] == [8, 9]
     assert field.change()["renamed"] == [8, 9] and field.change("--rename")["index"] is None
     assert [receipt["target"] for receipt in field.base.send("close", targets="zone:north")["receipts"]] == [4, 5, 8]
@@ -134,14 +147,14 @@ def test_names_and_zones_move_at_one_index_and_history_stays(field: Field) -> No
     answer = field.change("--rename")
     assert (answer["renamed"], answer["to_install_again"]) == ([4, 5, 6], [])
     field.truck.log(answer["index"])
-    assert reached(field.truck, "east-gate", "stop") == [5]
+    assert reached(field.truck, "east-gate", "halt") == [5]
     assert reached(field.truck, "zone:north") == [5, 6]
     assert [receipt["target"] for receipt in field.base.command(before)["receipts"]] == [4, 5]
     field.siren.kill()
     shutil.rmtree(field.siren.data)
     field.siren.start()
     assert [inbox(node, answer["index"] + 2) for node in (field.gate, field.other, field.siren)] == [
-        ["open"], ["open", "stop", "close"], ["close"]]
+        ["open"], ["open", "halt", "close"], ["close"]]
     assert field.change("--rename")["index"] is None
 
 
@@ -164,7 +177,7 @@ def test_a_command_that_waited_while_its_name_moved_reaches_no_wrong_gate(field:
 
 def test_a_replacement_has_the_name_and_the_commands_and_the_old_unit_confirms_nothing(field: Field) -> None:
     field.rows[8] = "relay,,south"
-    field.provision("--unawaited", code=PENDING)
+    field.provision(code=PENDING)
     field.switch_on(field.new)
     field.await_enrolment(field.new)
     reached(field.base, "zone:north", "open")
@@ -224,9 +237,9 @@ def test_an_old_register_with_its_old_roster_gives_nobody_a_stale_zone(field: Fi
     shutil.rmtree(field.folder)
     backup.rename(field.folder)
 
-    field.rows = old_rows | {3: "console,,", 9: "gate,,north"}
+    field.rows = old_rows | {3: "console,,", 9: "sensor,,north"}
     assert "old copy" in field.change("--rename", code=2)["error"]
-    field.provision("--unawaited", code=PENDING)
+    field.provision(code=PENDING)
     for node in field.late_console, field.newer:
         field.switch_on(node)
     for node in field.late_console, field.new, field.newer:

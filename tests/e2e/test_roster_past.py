@@ -8,12 +8,12 @@ from pathlib import Path
 
 import pytest
 from live_mesh import SPEED, LiveMesh, LiveNode, eventually, private_address
-from open_bug import open_bug, promise
 from small_cluster import rows_of
 from test_console_page_faults import boot
 from test_roster_changes import MACED, PENDING, Cli, Field, reached
 
 KEY = "9f1c2d3e-aaaa-4bbb-8ccc-000000000001"
+NO_PROGRAM = {4: "gate is not ready", 5: "gate is not ready", 6: "siren is not ready"}
 
 
 @pytest.fixture
@@ -24,11 +24,17 @@ def field(make_mesh: Callable[..., LiveMesh], cli: Cli) -> Field:
     return made
 
 
+def names_of_events(console: LiveNode) -> list[tuple[str, str | None]]:
+    """Of those that the test has posted. Its gates have no programs, and say so in time."""
+    return [(event["name"], event.get("former_name")) for event in console.call("GET", "/v1/events").lines
+            if event["text"] != NO_PROGRAM.get(event["node"])]
+
+
 def test_a_retry_to_a_list_is_its_first_try_after_a_unit_has_joined(field: Field) -> None:
-    query = {"targets": "zone:south,7,zone:north,siren", "retry_key": KEY, "wait": "delivered"}
+    query = {"targets": "zone:south,7,zone:north,siren", "retry_key": KEY, "wait": "delivered", "topic": "none"}
     first = field.base.send(MACED, **query)
-    field.rows[8] = "gate,new-gate,north"
-    field.provision("--unawaited", code=PENDING)
+    field.rows[8] = "sensor,new-gate,north"
+    field.provision(code=PENDING)
     field.switch_on(field.new)
     eventually(lambda: 8 in [row["node"] for row in field.truck.call("GET", "/v1/roster").lines])
     retry = field.truck.send(MACED, **query)
@@ -66,9 +72,9 @@ def test_exports_and_events_keep_the_names_and_places_of_their_time(field: Field
     relabel("base", "east-gate", 45.12345)
     field.base.send("open", targets="east-gate", wait="delivered")
     field.gate.call("POST", "/v1/events", b"smoke")
-    eventually(lambda: field.base.call("GET", "/v1/events").lines)
+    eventually(lambda: names_of_events(field.base))
     relabel("camp", "school-gate", 45.13345)
-    assert [event["name"] for event in field.base.call("GET", "/v1/events").lines] == ["east-gate"]
+    assert names_of_events(field.base) == [("school-gate", "east-gate")]
     for file in "log.csv", "log.geojson", "base.logbook":
         field.cli("log", "export", file, "--data", field.base.data)
     field.cli("timeline", "base.logbook", "--out", "timeline.csv")
@@ -79,10 +85,7 @@ def test_exports_and_events_keep_the_names_and_places_of_their_time(field: Field
     assert point["geometry"]["coordinates"] == pytest.approx([7.12, 45.12345])
 
 
-def test_a_console_that_has_missed_an_exchange_of_names_lends_its_event_no_old_one(field: Field) -> None:
-    def names_at(console: LiveNode) -> list[str]:
-        return [event["name"] for event in console.call("GET", "/v1/events").lines]
-
+def test_a_console_that_has_missed_an_exchange_of_names_gives_its_event_the_present_one(field: Field) -> None:
     field.truck.stop()
     field.rows |= {1: "console,truck,", 2: "console,base,"}
     index = field.change("--rename")["index"]
@@ -95,36 +98,36 @@ def test_a_console_that_has_missed_an_exchange_of_names_lends_its_event_no_old_o
     eventually(lambda: b'"fire"' in field.truck.call("GET", "/v1/notes").body)
     field.truck.stop()
     field.truck.start()
-    assert eventually(lambda: names_at(field.base)) == ["base"]
+    assert eventually(lambda: names_of_events(field.base)) == [("base", "truck")]
     eventually(lambda: field.truck.status()["caught_up"])
-    assert names_at(field.truck) == ["base"]
+    assert names_of_events(field.truck) == [("base", "truck")]
     field.cli("timeline", field.truck.data, field.base.data, "--out", "all.csv")
-    assert [row["targets"] for row in rows_of(field.mesh.folder / "all.csv") if row["kind"] == "event"] == ["base"]
+    [event] = [row for row in rows_of(field.mesh.folder / "all.csv")
+               if row["kind"] == "event" and row["text"] not in NO_PROGRAM.values()]
+    assert (event["text"], event["targets"]) == ("fire", "base") and "knew itself as truck" in event["detail"]
 
 
-@open_bug
-def test_nor_a_new_one_if_the_event_came_first(field: Field) -> None:
+def test_an_event_from_a_cut_has_the_name_that_its_unit_knew_beside_its_new_one(field: Field) -> None:
     boot(field.truck, in_reach=False)
     assert field.truck.call("POST", "/v1/events", "fire").status == 200
     field.truck.stop()
     field.rows |= {1: "console,truck,", 2: "console,base,"}
     field.change("--rename")
     field.truck.start()
-    [event] = eventually(lambda: field.base.call("GET", "/v1/events").lines)
-    promise(event["name"] == "truck")
+    assert eventually(lambda: names_of_events(field.base)) == [("base", "truck")]
 
 
 def test_a_restored_register_puts_a_unit_in_its_zone_that_only_a_bundle_has_listed(field: Field) -> None:
     backup = (field.folder / "mesh.json").read_bytes()
-    field.rows |= {3: "console,van,", 8: "gate,new-gate,south"}
-    field.provision("--unawaited", code=PENDING)
+    field.rows |= {3: "console,van,", 8: "sensor,new-gate,south"}
+    field.provision(code=PENDING)
     field.switch_on(field.late_console)
     eventually(lambda: field.late_console.status()["source"] and field.late_console.status()["caught_up"])
     (field.folder / "mesh.json").write_bytes(backup)
     shutil.rmtree(field.folder / "8")
     field.cli("revoke", "--update-register", "--data", field.late_console.data)
     field.provision("--data", field.late_console.data)
-    receipts = field.late_console.send("close", targets="zone:south")["receipts"]
+    receipts = field.late_console.send("sound", targets="zone:south")["receipts"]
     assert [receipt["target"] for receipt in receipts] == [6, 8]
     assert reached(field.base, "zone:north") == [4, 5]
 
@@ -137,7 +140,7 @@ def test_a_restored_register_retires_a_unit_that_was_added_and_is_not_on(field: 
     field.revoke("--update-register")
 
     def awaited() -> list[int]:
-        return [receipt["target"] for receipt in field.base.send("close", targets="zone:south")["receipts"]]
+        return [receipt["target"] for receipt in field.base.send("sound", targets="zone:south")["receipts"]]
 
     assert awaited() == [6, 8]
     for words in (("--retire", 8), ("--retire", 8), ()):

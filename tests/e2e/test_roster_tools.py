@@ -12,10 +12,11 @@ from test_roster_changes import MACED, Cli, Field, field, reached
 __all__ = ["field"]
 
 NORTH = "id,role,zone\n2,relay,north\n3,relay,north\n"
+NO_TOPIC = "measure"  # a sensor takes no "close"
 
 
-def awaited_in_north(console: LiveNode) -> list[int]:
-    return [receipt["target"] for receipt in console.send("close", targets="zone:north")["receipts"]]
+def awaited_in_north(console: LiveNode, text: str = "close") -> list[int]:
+    return [receipt["target"] for receipt in console.send(text, targets="zone:north")["receipts"]]
 
 
 @pytest.fixture
@@ -56,30 +57,34 @@ def test_a_retired_id_that_is_replaced_is_awaited_in_its_zone(lone_console: Live
     assert cli("provision", "site.csv", "--json")["pending"] == []
 
 
-def test_one_that_was_replaced_with_no_console_is_pending(lone_console: LiveNode, change: Cli, cli: Cli) -> None:
-    change(NORTH, lone_console)
-    change(NORTH, lone_console, "--retire", 2)
-    assert cli("provision", "site.csv", "--replace", 2, "--unawaited", "--json", code=4)["pending"] == [2]
-    change(NORTH, lone_console)
-    assert awaited_in_north(lone_console) == [2, 3]
+def test_a_retired_id_that_was_replaced_with_no_console_is_pending(
+        lone_console: LiveNode, change: Cli, cli: Cli) -> None:
+    sensors = "id,kind,zone\n2,sensor,north\n3,sensor,north\n"
+    change(sensors, lone_console)
+    change(sensors, lone_console, "--retire", 2)
+    assert cli("provision", "site.csv", "--replace", 2, "--json", code=4)["pending"] == [2]
+    change(sensors, lone_console)
+    assert awaited_in_north(lone_console, NO_TOPIC) == [2, 3]
 
 
 @pytest.mark.parametrize("used", [["unit", "spare"], ["spare"]])
-def test_its_spare_is_not_enrolled_in_its_place(field: Field, used: list[str]) -> None:
+def test_a_retired_ids_spare_is_not_enrolled_in_its_place(field: Field, used: list[str]) -> None:
+    field.rows[field.gate.id] = "sensor,east-gate,north"  # no gate gets its zone back with no console
+    field.change("--rename")
     field.change("--retire", field.gate.id)
     bundle = field.folder / str(field.gate.id)
     for name in "unit", "spare":
-        field.provision("--replace", field.gate.id, "--unawaited", code=4)
+        field.provision("--replace", field.gate.id, code=4)
         shutil.copytree(bundle, field.mesh.folder / name)
     assert field.change()["pending"] == []
-    assert len(field.base.send("close", targets="zone:north")["receipts"]) == 2
+    assert len(field.base.send(NO_TOPIC, targets="zone:north")["receipts"]) == 2
     for name in used:
         field.gate.kill()
         shutil.copytree(field.mesh.folder / name, bundle, dirs_exist_ok=True)
         field.switch_on(field.gate)
         field.await_enrolment(field.gate)
-        assert field.gate.id in reached(field.base, "zone:north")
-        assert reached(field.base, field.gate.id, MACED) == [field.gate.id]
+        assert field.gate.id in reached(field.base, "zone:north", NO_TOPIC)
+        assert reached(field.base, field.gate.id, NO_TOPIC.ljust(len(MACED), ".")) == [field.gate.id]
 
 
 def test_a_retirement_ends_a_spare_that_the_register_has_forgotten(field: Field) -> None:
@@ -126,7 +131,7 @@ def test_a_retired_id_comes_back_as_its_row_has_it(field: Field, unit: int) -> N
     field.change("--retire", unit)
     field.rows[unit] = "gate,far-gate,west"
     field.provision(code=2)
-    field.provision("--replace", unit, "--unawaited", code=2)
+    field.provision("--replace", unit, code=2)
     assert field.change("--replace", unit)["not_renamed"] == []
     for targets in ("zone:west", "far-gate", "zone:north"):
         awaited = [receipt["target"] for receipt in field.base.send("close", targets=targets)["receipts"]]

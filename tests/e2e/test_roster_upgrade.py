@@ -17,7 +17,6 @@ from typing import Any
 
 import pytest
 from live_mesh import LiveMesh, LiveNode, eventually
-from test_open_bugs import open_bug, setting_the_scene
 from test_roster_changes import MACED, Cli, Field, has_alarm, reached
 from test_upgrades import without_owner
 
@@ -99,9 +98,9 @@ def test_the_upgrade_keeps_every_reading_and_ends_the_disagreement(field: Field,
     for node in field.mesh.relays[:5]:
         assert own_entries(node, record["last"]) == record["readings"][str(node.id)]
 
-    field.rows[9] = "gate,,north"
+    field.rows[9] = "sensor,,north"
     field.new.kill()
-    field.provision("--replace", 8, "--unawaited", code=4)
+    field.provision("--replace", 8, code=4)
     for node in field.new, field.newer:
         field.switch_on(node)
         field.await_enrolment(node)
@@ -167,11 +166,12 @@ def test_a_swapped_gate_is_told_that_commands_to_its_former_zone_may_have_passed
     assert inbox[-1]["newest_off_roster"] == restated
 
 
-@open_bug("release 2.0.0 kept no record of when a unit's zones changed")
-def test_a_swapped_gate_gets_its_zones_close_from_before_the_upgrade(field: Field, tmp_path: Path) -> None:
-    with setting_the_scene():
-        _, inbox = upgrade_and_swap(field, field.gate)
-    assert json.loads((tmp_path / "record.json").read_text())["last"] in [line.get("index") for line in inbox]
+def test_a_swapped_gate_cannot_tell_whether_its_zones_close_from_before_the_upgrade_is_its_own(field: Field,
+                                                                                               tmp_path: Path) -> None:
+    _, inbox = upgrade_and_swap(field, field.gate)
+    last = json.loads((tmp_path / "record.json").read_text())["last"]
+    assert field.gate.log(1, start=last)[0]["verdict"] == "unknown"
+    assert inbox[-1]["newest_off_roster"] >= last
 
 
 if __name__ == "__main__":

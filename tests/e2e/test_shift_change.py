@@ -17,10 +17,10 @@ def queue(console, text, targets, **options):
                                  "first_try": "true", **options})
 
 
-def begin_to_pass(leaver, heir):
-    # Once it knows that it is cut off, it leaves only with --keep, since it cannot tell its subjects.
+def begin_to_pass(leaver, heir, codes=(0, 4)):
+    # Once it knows that it is cut off, it leaves only with --keep, since it cannot tell its sectors.
     process = leaver.mesh.spawn("sign-off", "--data", leaver.data, "--pass-to", heir.data, "--keep", "--timeout", 0)
-    assert process.wait() in (0, 4)
+    assert process.wait() in codes
 
 
 def test_a_console_does_not_leave_with_a_sector_unless_it_is_told_to(mesh, cli):
@@ -30,20 +30,18 @@ def test_a_console_does_not_leave_with_a_sector_unless_it_is_told_to(mesh, cli):
         return cli("sign-off", "--data", console.data, "--timeout", PATIENCE_S, *options, "--json", code=code)
 
     eventually(lambda: leaver.status()["caught_up"] and heir.status()["caught_up"])
-    taken = [leaver.send("take", subject=f"sector-{number}", if_quiet_since=0, wait="delivered") for number in (1, 2)]
-    leaver.send("release", subject="sector-1", if_quiet_since=taken[0]["cursor"], wait="delivered")
-    refusal = sign_off(leaver, code=1)
-    assert refusal["subjects_held"] == ["sector-2"] and not refusal["signing_off"]
-    assert sign_off(leaver, "--keep")["subjects_held"] == ["sector-2"]
+    for step, sector in ("take", "sector-1"), ("take", "sector-2"), ("release", "sector-1"):
+        cli("sector", step, sector, "--data", leaver.data)
+    for options in [], ["--pass-to", heir.url, "--pass-token-file", heir.bundle / "api-token"]:
+        refusal = sign_off(leaver, *options, code=1)
+        assert refusal["sectors_held"] == ["sector-2"] and not refusal["signing_off"]
+    assert sign_off(leaver, "--keep")["sectors_held"] == ["sector-2"]
     for wrong in leaver, mesh.relays[0]:
         assert "another console" in cli("sign-off", "--data", leaver.data, "--pass-to", wrong.data, code=2).stderr
 
-    passed = sign_off(leaver, "--pass-to", heir.url, "--pass-token-file", heir.bundle / "api-token")
-    assert passed["subjects_handed_over"] == ["sector-2"] and not passed["source"]
-    assert sign_off(heir, code=1)["subjects_held"] == ["sector-2"]
-    sign_off(leaver, "--undo")
-    assert sign_off(heir, "--release")["subjects_held"] == []
-    assert heir.call("GET", "/v1/held/subjects").lines == []
+    released = sign_off(leaver, "--release", "--pass-to", heir.data)
+    assert (released["sectors_released"], released["sectors_held"], released["source"]) == (["sector-2"], [], False)
+    assert [sector["holder"] for sector in leaver.call("GET", "/v1/sectors").lines] == [None, None]
 
 
 def test_a_passed_command_counts_once_when_its_console_returns(field, cli):  # noqa: F811
@@ -64,62 +62,60 @@ def test_a_passed_command_counts_once_when_its_console_returns(field, cli):  # n
     assert 0 < log[1]["expires_after_s"] < 100_000
 
 
-def test_nothing_is_passed_on_that_has_ended_could_count_twice_or_would_pass_another(mesh, cli):
+def test_nothing_is_passed_on_that_has_ended_could_count_twice_or_is_undone_by_one_that_stays(mesh, cli):
     leaver, heir = mesh.consoles
     give = functools.partial(queue, leaver)
     boot(leaver, in_reach=False)
     expired = leaver.submit("expired", targets=7, retry_key=uuid.uuid4(), first_try="true", expiry_s=0.1).json
-    give("cancelled", 3)
-    give("cancelled in part", "3,4")
-    give("urgent", 3, urgent="true")
-    give("behind a part", 4)
-    give("own key", 5, retry_key="k")
-    give("behind a key", "5,6")
+    give("open: superseded in part", "3,4")
+    give("close", 3, urgent="true")
+    give("open: undone", "5,6")
+    give("close: own key", 5, retry_key="k", urgent="true")
     give("free", 7)
     assert expired["state"] == "expired"
 
     def sign_off():
         return cli("sign-off", "--data", leaver.data, "--pass-to", heir.data, "--timeout", 0, "--json", code=4)
 
-    eventually(lambda: texts(sign_off()["passed_on"]) == ["urgent", "free"])
+    eventually(lambda: texts(sign_off()["passed_on"]) == ["open: superseded in part", "close", "free"])
     result = sign_off()
     assert [command["passing_on"].split("since ")[1] for command in result["not_accepted_yet"]] == [
-        "an urgent command came after it", "it would pass an older command that stays",
-        "its retry key is no UUID, so it could count twice", "it would pass an older command that stays"]
-    assert result["subjects_held"] is None
-    assert texts(heir.call("GET", "/v1/commands").lines) == ["urgent", "free"]
+        "a later command for its target stays", "its retry key is no UUID, so it could count twice"]
+    assert result["sectors_held"] is None
+    assert [(command["action"], command["superseded_at"]) for command in heir.call("GET", "/v1/commands").lines] == [
+        ("close", []), ("open", [3]), (None, [])]
 
 
-def test_a_passed_urgent_command_cancels_what_it_did_before_and_nothing_else(mesh):
+def test_a_passed_urgent_command_supersedes_what_it_did_before_and_nothing_else(mesh):
     leaver, heir = mesh.consoles
     boot(leaver, in_reach=False)
-    cancelled = queue(leaver, "cancelled", 3)
+    older = queue(leaver, "older", 3)
     queue(leaver, "urgent", 3, urgent="true")
     for relay in mesh.relays:
         relay.kill()
     boot(heir)
-    queue(heir, "newer", 3)
+    newer = queue(heir, "newer", 3)
     begin_to_pass(leaver, heir)
     boot(leaver)
     for relay in mesh.relays:
         relay.start()
-    eventually(lambda: [command["state"] for command in heir.call("GET", "/v1/commands").lines] == ["accepted"] * 2)
-    assert heir.submit("cancelled", targets=3, retry_key=cancelled["retry_key"]).status == 409
+    assert heir.call("GET", f"/v1/commands/{newer['ticket']}", wait="accepted", timeout_s=PATIENCE_S).status == 200
+    assert heir.submit("older", targets=3, retry_key=older["retry_key"]).refusal == (409, "overtaken")
 
 
-def test_a_passed_command_keeps_its_marks_and_does_not_follow_a_name_that_has_moved(named_mesh, cli, tmp_path):
+def test_a_passed_command_keeps_its_place_and_does_not_follow_a_name_that_has_moved(named_mesh, cli, tmp_path):
     leaver, heir = named_mesh.consoles
     boot(leaver, in_reach=False)
-    cancelled = queue(leaver, "cancelled", 7)
+    older = queue(leaver, "older", 7)
     queue(leaver, "urgent", 7, urgent="true")
     queue(leaver, "open", "siren-4,gate-6")
     roster = tmp_path / "nodes.csv"
     roster.write_text(roster.read_text().replace("gate-6", "old-gate").replace("Gate 3", "gate-6"))
     cli("provision", roster, "--out", "bundles", "--rename", "--data", heir.data)
-    begin_to_pass(leaver, heir)
-    assert [(entry["targets"], entry["verdict"]) for entry in heir.log(2, start=2)] == [
-        ([7], "applies"), ([4, 6], "overridden")]
-    assert heir.submit("cancelled", targets=7, retry_key=cancelled["retry_key"]).refusal == (409, "unsent")
+    begin_to_pass(leaver, heir, codes=(1, 4))  # 1 if it has heard by then that a command is overridden
+    assert [(entry["targets"], entry["verdict"]) for entry in heir.log(3, start=2)] == [
+        ([7], "applies"), ([], "applies"), ([4, 6], "overridden")]
+    assert heir.submit("older", targets=7, retry_key=older["retry_key"]).refusal == (409, "overtaken")
     for wrong in "zz", "00":
         assert heir.submit("x", passed=wrong).status == 400
 
@@ -149,9 +145,8 @@ def test_sign_off_lists_a_command_that_fails_meanwhile(mesh):
     assert f"command {close['ticket']}, " in process.stdout.read()
 
 
-def test_a_command_that_was_offered_is_not_called_cancelled(stranded_console):
-    offered = queue(stranded_console, "open", 3)
+def test_a_command_that_was_offered_is_not_called_expired(stranded_console):
+    offered = queue(stranded_console, "open", 3, expiry_s=20)
     assert stranded_console.call("POST", "/v1/held/commands").json["query"]
-    queue(stranded_console, "close", 3, urgent="true")
     eventually(lambda: stranded_console.command(offered)["state"] != "queued")
     assert stranded_console.command(offered)["state"] == "in_doubt"

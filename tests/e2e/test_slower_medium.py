@@ -15,7 +15,7 @@ def time_run_s(mesh: LiveMesh) -> float:
     return float(microseconds / 1e6)
 
 
-def test_it_calls_no_live_command_expired(mesh: LiveMesh) -> None:
+def test_a_node_calls_no_live_command_expired(mesh: LiveMesh) -> None:
     gate, expiry_s = mesh.relays[-1], FROZEN_S * (SPEED - 1)
     mesh.send_until_live_at(gate)
     index = mesh.consoles[0].send(b"open", targets=gate.id, expiry_s=expiry_s)["index"]
@@ -30,7 +30,7 @@ def test_it_calls_no_live_command_expired(mesh: LiveMesh) -> None:
     assert gate.log(1, start=index)[0]["expiry"] != "expired"
 
 
-def test_it_gains_nothing_from_a_medium_that_stood_before_it_was_replaced(lone_console: LiveNode) -> None:
+def test_a_node_gains_nothing_from_a_medium_that_stood_before_it_was_replaced(lone_console: LiveNode) -> None:
     mesh, began = lone_console.mesh, time.monotonic()
     index = lone_console.send(b"open", wait="delivered")["index"]
     for process in lone_console.process, mesh.medium:
@@ -46,7 +46,7 @@ def test_it_gains_nothing_from_a_medium_that_stood_before_it_was_replaced(lone_c
     assert entry["age_min_s"] <= (time.monotonic() - began - stood_s) * SPEED + 0.5  # a medium makes up that much
 
 
-def test_it_stops_if_nobody_knows_how_long_the_last_medium_ran(lone_console: LiveNode) -> None:
+def test_a_node_stops_if_nobody_knows_how_long_the_last_medium_ran(lone_console: LiveNode) -> None:
     mesh = lone_console.mesh
     index = lone_console.send(b"open", wait="delivered", expiry_s=86400)["index"]
     lone_console.process.send_signal(signal.SIGSTOP)

@@ -1,8 +1,9 @@
-"""Bytes that follow a request to a frozen console make its command neither younger nor older."""
+"""A request with no token spans the whole freeze of its console, whatever bytes come before or after it."""
 
 import contextlib
 import signal
 import ssl
+import threading
 import time
 
 import pytest
@@ -51,18 +52,46 @@ def logged_open(console):
 
 
 @pytest.mark.parametrize("follow", [say_goodbye, begin_another_request])
-def test_one_that_came_late_in_the_stall_is_live_and_has_its_own_age(lone_console, follow):
-    given = []
-
-    def wait(link):
-        time.sleep(4)
-        given.append(time.monotonic())
-
-    give_in_a_stall(lone_console, 3600, follow, before=wait)
+def test_a_command_that_came_late_in_the_stall_is_as_old_as_the_stall(lone_console, follow):
+    began = time.monotonic()
+    give_in_a_stall(lone_console, 3600, follow, before=lambda link: time.sleep(4))
     entry = logged_open(lone_console)
     assert (entry["text"], entry["expiry"]) == ("open", "live")
-    assert 2.2 * SPEED <= entry["waited_s"] <= (time.monotonic() - given[0] + 1) * SPEED
-    assert entry["age_max_s"] >= 2.2 * SPEED
+    assert 6.5 * SPEED <= entry["waited_s"] <= (time.monotonic() - began + 1) * SPEED
+    assert entry["age_max_s"] >= 6.5 * SPEED
+
+
+def test_a_token_that_came_late_in_the_stall_has_its_own_age(lone_console):
+    lone_console.send(b"hello", wait="delivered")
+    lone_console.process.send_signal(signal.SIGSTOP)
+    time.sleep(4)
+    given = time.monotonic()
+    sender = lone_console.mesh.spawn("send", "open", "--to", 1, "--expiry", 3600, "--data", lone_console.data)
+    time.sleep(2.5)
+    lone_console.process.send_signal(signal.SIGCONT)
+    assert sender.wait() == 0
+    assert 1 * SPEED <= logged_open(lone_console)["waited_s"] <= (time.monotonic() - given + 1) * SPEED
+
+
+def test_a_handshake_that_waited_through_a_stall_counts_towards_the_age(lone_console):
+    lone_console.send(b"hello", wait="delivered")
+    lone_console.process.send_signal(signal.SIGSTOP)
+    threading.Timer(3, lone_console.process.send_signal, [signal.SIGCONT]).start()
+    with connect(lone_console) as link:
+        link.connect()
+        time.sleep(0.5)  # so the console finds the connection empty
+        link.request("POST", f"/v1/commands?expiry_s={2 * SPEED}", b"open",
+                     {"Authorization": f"Bearer {lone_console.token}"})
+        assert link.getresponse().status == 410
+
+
+def test_a_connection_that_has_long_been_idle_makes_no_command_older(lone_console):
+    lone_console.send(b"hello", wait="delivered")
+    with connect(lone_console) as link:
+        ask(link, lone_console, "GET", "/v1/status").read()
+        time.sleep(6)
+        ask(link, lone_console, "POST", "/v1/commands?targets=1&expiry_s=never", b"open").read()
+    assert logged_open(lone_console)["waited_s"] < 3 * SPEED
 
 
 def give_between_others(console, expiry_s, options="", text="open"):
@@ -72,22 +101,10 @@ def give_between_others(console, expiry_s, options="", text="open"):
     return give_in_a_stall(console, expiry_s, say_goodbye, options, ask_first, text)
 
 
-@pytest.mark.parametrize("options", ["", "&targets=1"])
-def test_one_between_others_that_expired_in_the_stall_is_not_sent(lone_console, options):
-    assert give_between_others(lone_console, 2, options)["state"] == "expired"
-
-
-def test_an_urgent_one_that_only_may_have_expired_is_sent_and_is_not_live(lone_console):
-    command = give_between_others(lone_console, 2.4, "&urgent=true")
-    assert command["state"] == "accepted"
-    entry = logged_open(lone_console)
-    assert (entry["text"], entry["expired"], entry["age_max_s"]) == ("open", True, None)
-
-
-def test_so_is_a_routine_close(lone_console):
-    assert give_between_others(lone_console, 2 * SPEED, "&targets=1", "close")["state"] == "accepted"
-    entry = logged_open(lone_console)
-    assert (entry["text"], entry["expired"], entry["age_max_s"]) == ("close", True, None)
+@pytest.mark.parametrize("text, options", [("open", ""), ("open", "&targets=1"), ("open", "&urgent=true"),
+                                           ("close", "&targets=1")])
+def test_a_command_between_others_that_expired_in_the_stall_is_not_sent(lone_console, text, options):
+    assert give_between_others(lone_console, 2 * SPEED, options, text)["state"] == "expired"
 
 
 def test_a_goodbye_puts_no_command_behind_a_later_urgent_one(lone_console):
@@ -108,4 +125,4 @@ def test_a_goodbye_puts_no_command_behind_a_later_urgent_one(lone_console):
         lone_console.process.send_signal(signal.SIGCONT)
         assert second.getresponse().status == 200
     lone_console.send(b"last", wait="delivered")
-    assert lone_console.call("GET", "/v1/log", stale="true").lines[-2]["text"] == "close"
+    assert lone_console.call("GET", "/v1/inbox", stale="true").lines[-2]["text"] == "close"

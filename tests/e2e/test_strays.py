@@ -49,7 +49,7 @@ def test_a_unit_left_from_a_drill_halts_alone(make_mesh, place, drill_commands, 
     eventually(lambda: not shuns())
 
 
-def test_one_that_went_on_alone_in_the_drill_halts_no_mesh_that_returns_from_a_power_cut(make_mesh, cli):
+def test_a_stray_that_went_on_alone_in_the_drill_halts_no_mesh_that_returns_from_a_power_cut(make_mesh, cli):
     mesh = make_mesh(consoles=2, relays=8)
     stick = shutil.copytree(mesh.folder / "bundles", mesh.folder / "stick")
     mesh.start()
@@ -59,7 +59,7 @@ def test_one_that_went_on_alone_in_the_drill_halts_no_mesh_that_returns_from_a_p
     for node in sound:
         node.kill()
     gone = sorted(set(stray.status()["voters"]) - {stray.id})
-    eventually(lambda: sorted(stray.status()["voters_missing"]) == gone)
+    stray.await_pause_for(gone)
     cli("go-on", "--data", stray.data, "--view", stray.status()["view"], "--gone", ",".join(map(str, gone)),
         "--timeout", PATIENCE_S)
     stray.kill()

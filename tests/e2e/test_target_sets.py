@@ -65,3 +65,17 @@ def test_a_console_that_may_lack_the_roster_does_not_work_out_zones(make_mesh):
 def test_a_command_that_would_move_nothing_is_not_taken_in_silence(lone_console, cli):
     assert "as options" in lone_console.submit('{"text": "close", "targets": [1]}').json["message"]
     assert "names no unit" in cli("send", "close gate 7", "--data", lone_console.data).stderr
+
+
+def test_the_log_of_a_zone_has_a_command_whose_list_had_no_room_for_its_name(make_mesh):
+    zones = {node: [f"evacuation-sector-of-{node}-{number:02}" for number in range(8)] for node in range(2, 10)}
+    mesh = make_mesh(consoles=1, relays=9, labels={**{node: "," + ";".join(zones[node]) for node in zones}, 10: ",far"})
+    mesh.start()
+    console, relay = mesh.nodes[0], mesh.nodes[-1]
+    console.send("close", targets=",".join(f"zone:{zone}" for own in zones.values() for zone in own), wait="delivered")
+    first, last = f"zone:{zones[2][0]}", f"zone:{zones[9][-1]}"
+    assert [len(console.call("GET", "/v1/log", target=zone).lines) for zone in (first, last, "zone:far")] == [1, 1, 0]
+    relay.log(1)
+    eventually(lambda: relay.status()["caught_up"])
+    assert len(relay.call("GET", "/v1/log", target=first).lines) == 1
+    assert "ask a console" in relay.call("GET", "/v1/log", target=last).json["message"]

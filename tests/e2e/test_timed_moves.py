@@ -17,13 +17,13 @@ def start_closed_gate(mesh: LiveMesh, late_s: int):
     return gate, act
 
 
-def test_it_runs_in_an_idle_mesh(mesh: LiveMesh) -> None:
+def test_a_timed_move_runs_in_an_idle_mesh(mesh: LiveMesh) -> None:
     gate, _ = start_closed_gate(mesh, late_s=600)
     mesh.consoles[0].send(OPEN_LATER, targets=gate.id, wait="confirmed")
     assert (mesh.folder / "moves").read_text().split() == ["close", "open"]
 
 
-def test_it_does_not_run_at_a_gate_that_has_just_been_cut_off(mesh: LiveMesh) -> None:
+def test_a_timed_move_does_not_run_at_a_gate_that_has_just_been_cut_off(mesh: LiveMesh) -> None:
     gate, act = start_closed_gate(mesh, late_s=30)
     act.send_signal(signal.SIGSTOP)  # so that on a slow machine, too, the cut comes before it asks
     sent = mesh.consoles[0].send(OPEN_LATER, targets=gate.id, wait="delivered")

@@ -20,7 +20,7 @@ def cells(rows, kind, *columns):
     return [tuple(row[column] for column in columns) for row in rows if row["kind"] == kind]
 
 
-def test_it_has_receipts_unsent_commands_outages_events_and_changes_of_the_roster(named_mesh, cli, tmp_path):
+def test_the_timeline_has_receipts_unsent_commands_outages_events_and_changes_of_the_roster(named_mesh, cli, tmp_path):
     base, truck = named_mesh.consoles
     gate, siren, *_, lost = named_mesh.relays
     close = base.send(b"close", targets="Gate 3")

@@ -36,8 +36,8 @@ def test_a_change_of_the_roster_keeps_the_names_of_its_time(field, run):  # noqa
 
 
 def test_a_spare_brings_no_old_name_or_zone_into_force(field, run):  # noqa: F811
-    field.rows[8] = "gate,new-gate,north"
-    field.provision("--unawaited", code=4)
+    field.rows[8] = "sensor,new-gate,north"
+    field.provision(code=4)
     field.switch_on(field.new)
     field.await_enrolment(field.new)
     field.change("--replace", 8)
@@ -61,5 +61,5 @@ def test_a_follower_keeps_to_its_unit_when_its_node_restarts_after_a_rename(fiel
     field.truck.stop()
     field.truck.start()
     for unit in 5, 4:
-        field.base.send(f"close {unit}", targets=unit)
-    assert "close 4" in follower.stdout.readline()
+        field.base.send(f"close: {unit}", targets=unit)
+    assert "close: 4" in follower.stdout.readline()

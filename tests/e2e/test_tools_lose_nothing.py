@@ -3,12 +3,10 @@
 import shutil
 
 import pytest
-from test_act import Unit
+from test_act import unit  # noqa: F401
 
 
-def test_the_program_of_act_gets_its_arguments_as_typed(mesh):
-    mesh.send_until_live_at(mesh.relays[0])
-    unit = Unit(mesh)
+def test_the_program_of_act_gets_its_arguments_as_typed(unit):  # noqa: F811
     words = ("[17,27]", "[]", "[x]", "a,b", "--pin=", "--json")
     unit.start("valve", arguments=words)
     assert unit.ask("valve 5") == "done"
@@ -49,7 +47,7 @@ def test_a_successor_is_not_installed_on_a_unit_with_later_entries_still_undeliv
     assert "ENTRIES 3 TO 3 WOULD BE LOST" in refusal
 
 
-def test_nor_on_one_whose_longer_log_was_set_aside_for_an_earlier_successor(mesh, cli, tmp_path):
+def test_a_successor_is_not_installed_on_a_unit_whose_longer_log_was_set_aside_for_an_earlier_one(mesh, cli, tmp_path):
     console, relay = mesh.consoles[0], mesh.relays[0]
     relay.log(1, console.send(b"heard", wait="delivered")["index"])
     old_mesh = relay.status()["mesh"]

@@ -23,6 +23,15 @@ def post(connection: http.client.HTTPConnection, node: LiveNode, text: str, **qu
                        {"Authorization": f"Bearer {node.token}"})
 
 
+def superseded_at(console: LiveNode, *connections: http.client.HTTPConnection) -> list[list[int]]:
+    """Of the commands that were posted on them, once the mesh has been switched on."""
+    sent = [json.load(each.getresponse()) for each in connections]
+    for relay in console.mesh.relays:
+        relay.start()
+    eventually(lambda: all(console.command(each)["index"] for each in sent))
+    return [console.command(each)["superseded_at"] for each in sent]
+
+
 def test_requests_that_reach_a_frozen_console_keep_their_time_and_their_order(stranded_console: LiveNode) -> None:
     console = stranded_console
     kept = connect(console)  # it is read before the connections that have yet to be accepted
@@ -30,13 +39,13 @@ def test_requests_that_reach_a_frozen_console_keep_their_time_and_their_order(st
     console.process.send_signal(signal.SIGSTOP)
     brief, routine = connect(console), connect(console)
     post(brief, console, "sound", targets=4, expiry_s=1, wait="queued")
-    post(routine, console, "open", targets=3, expiry_s="never")
+    post(routine, console, "open", targets=3, expiry_s="never", wait="queued")
     time.sleep(0.1)
     post(kept, console, "close", targets=3, expiry_s="never", urgent="true", wait="queued")
     time.sleep(1)
     console.process.send_signal(signal.SIGCONT)
-    states = [json.loads(each.getresponse().read())["state"] for each in (brief, routine, kept)]
-    assert states == ["expired", "cancelled", "queued"]
+    assert json.load(brief.getresponse())["state"] == "expired"
+    assert superseded_at(console, routine, kept) == [[3], []]
 
 
 def test_a_request_that_comes_just_before_the_thaw_passes_no_older_one(stranded_console: LiveNode) -> None:
@@ -46,11 +55,11 @@ def test_a_request_that_comes_just_before_the_thaw_passes_no_older_one(stranded_
     console.process.send_signal(signal.SIGSTOP)
     time.sleep(0.3)
     routine = connect(console)
-    post(routine, console, "open", targets=3, expiry_s="never")
+    post(routine, console, "open", targets=3, expiry_s="never", wait="queued")
     time.sleep(1)
     post(kept, console, "close", targets=3, expiry_s="never", urgent="true", wait="queued")
     console.process.send_signal(signal.SIGCONT)
-    assert [json.loads(each.getresponse().read())["state"] for each in (routine, kept)] == ["cancelled", "queued"]
+    assert superseded_at(console, routine, kept) == [[3], []]
 
 
 def test_send_gives_its_retry_key_if_it_cannot_write_its_result(lone_console: LiveNode) -> None:

@@ -10,12 +10,13 @@ from test_board import SITE, await_outcome, open_board, press, report, row, site
 from test_console_page import await_empty_form, open_page, send
 
 TWO_CONSOLES = SITE.replace("5,,relay", "5,,console")
+MANY_TOPICS = SITE.replace("gate-2,gate,", "gate-2,gate siren light valve,").replace("4,siren,", "4,siren light,")
 
 
 def test_a_text_that_is_too_long_stays_to_be_shortened(site, browser):  # noqa: F811
     open_board(browser, site[1])
     press(browser, row(2))
-    browser.execute_script("""document.querySelector("#other input").value = "close ".padEnd(1025, "x");
+    browser.execute_script("""document.querySelector("#other input").value = "close: ".padEnd(1025, "x");
         document.querySelector("#other").requestSubmit();""")
     await_text(browser, "#chosen-problem", "Not sent")
     assert browser.find_element(By.CSS_SELECTOR, "#other input").get_attribute("value")
@@ -41,12 +42,14 @@ def test_a_siren_is_not_wanted_closed_once_its_zones_gates_have_moved(site, brow
     eventually(lambda: console.call("GET", "/v1/nodes", target=4).json.get("last_command"))
     open_board(browser, console)
     await_text(browser, row(4), "siren-4")
-    assert not browser.execute_async_script("""import("./units.js")
-        .then(({ unitWith, wantedOf }) => arguments[0](wantedOf(unitWith(4))));""")
+    assert re.fullmatch(r"wanted\s+nothing yet\s*", text_of(browser, row(4) + " .wanted"))
 
 
 def labels_in_tak(console, name):
     """Gives a function that reads the unit's label from a new table."""
+    for node in console.mesh.nodes:
+        node.attend()
+
     def read():
         feed = console.mesh.spawn("bridge", "--cot", "-", "--data", console.data)
         label = next(found[1] for line in feed.stdout if (found := re.search(f'callsign="{name}:? ?(.*?)"', line)))
@@ -56,20 +59,20 @@ def labels_in_tak(console, name):
     return read
 
 
+@pytest.mark.parametrize("site", [MANY_TOPICS], ids=["many"], indirect=True)
 @pytest.mark.parametrize("is_watched", [False, True])
 def test_no_later_command_but_a_position_hides_a_gates_failed_close(site, browser, cli, is_watched):  # noqa: F811
     console, gate, label = site[1], site[2], labels_in_tak(site[1], "gate-2")
     report(gate, console.send("close", targets=2, wait="accepted")["index"], "failed", state="open")
-    for text, targets in [("sound", "zone:west"), ("stop", "zone:west"), ("light on", 2), ("sound", "zone:west,7"),
+    for text, targets in [("sound", "zone:west"), ("stop", "zone:west"), ("light on", 2), ("sound", "zone:west,4"),
                           ('{"topic": "valve", "action": "close"}', 2), ("siren sound", 2)]:
         index = console.send(text, targets=targets, wait="delivered")["index"]
-        if targets == 2:
-            report(gate, index, "done")
+        report(gate, index, "done")
         if is_watched:
             eventually(lambda: label() == "FAILED")
     assert console.submit("open", targets=2, if_quiet_since=0).json["error"] == "overridden"
     eventually(lambda: label() == "FAILED")
-    assert 'failed: "close"; then' in cli("nodes", "gate-2", "--data", console.data).stdout
+    assert 'failed: "close"; then' in cli("nodes", "gate-2", "--data", console.data, code=1).stdout
     open_board(browser, console)
     await_text(browser, row(2) + " .state", "failed")
     report(gate, console.send("close", targets=2, wait="accepted")["index"], "done", state="close")
@@ -84,29 +87,19 @@ def wanted_after(console, unit, text, outcome, state):
     return console.call("GET", "/v1/nodes", target=unit.id).json["wanted"]["text"]
 
 
-@pytest.mark.parametrize("unit, failing, other, cure", [(2, "close", "on", "half"), (4, "sound", "light on", "stop"),
-                                                        (4, "sound", "on", "stop")])
-def test_nor_does_a_single_word_and_a_failed_sound_stays_too(site, unit, failing, other, cure):  # noqa: F811
-    assert wanted_after(site[1], site[unit], failing, "failed", "light off") == failing
-    assert wanted_after(site[1], site[unit], other, "done", "light on") == failing
-    assert wanted_after(site[1], site[unit], cure, "done", f"gate {cure}, light on") == cure
-
-
-def test_but_an_action_of_the_units_own_cures_a_failure(site):  # noqa: F811
-    for unit, failing, cure, state in [(2, "open", "gate half", "gate half, light unknown"),
-                                       (2, "close", "half", "boom half, light unknown"), (4, "sound", "wail", "wail")]:
+@pytest.mark.parametrize("site", [MANY_TOPICS], ids=["many"], indirect=True)
+def test_a_failure_stays_until_the_next_command_of_its_own_topic(site):  # noqa: F811
+    for node in site.values():
+        node.attend()
+    for unit, failing, other, cure, state in [
+            (2, "close", "light on", "gate half", "gate half, light on"),
+            (2, "gate open", "siren sound", "close", "closed"),
+            (2, "valve 40", "close", "valve 50", "gate close, valve 50"), (2, "shut", None, "door close", "closed"),
+            (4, "sound", "light on", "stop", "light on"), (4, "sound", "light off", "siren wail", "light off")]:
         assert wanted_after(site[1], site[unit], failing, "failed", "unknown") == failing
-        assert wanted_after(site[1], site[unit], cure, "done", state) == cure
-
-
-def test_nor_does_a_command_that_names_another_topic(site):  # noqa: F811
-    for unit, topic, failing, other in [(7, "gate", "gate close", "siren sound"), (2, "boom", "boom close", "light on"),
-                                        (2, "gate", "gate close", "door close"), (2, "gate", "close", "door close")]:
-        assert wanted_after(site[1], site[unit], failing, "failed", f"{topic} unknown") == failing
-        assert wanted_after(site[1], site[unit], other, "done", f"{other}, {topic} unknown") == failing
-        assert wanted_after(site[1], site[unit], "open", "done", f"{topic} open, light unknown") == "open"
-    assert wanted_after(site[1], site[4], "boom close", "failed", "unknown") == "boom close"
-    assert wanted_after(site[1], site[4], "siren sound", "done", "unknown") == "boom close"
+        assert not other or wanted_after(site[1], site[unit], other, "done", "unknown") == failing
+        wanted_after(site[1], site[unit], cure, "done", state)
+        assert site[1].call("GET", "/v1/nodes", target=unit).json["condition"] != "failed"
 
 
 @pytest.mark.parametrize("site", [TWO_CONSOLES], ids=["two"], indirect=True)
@@ -119,6 +112,16 @@ def test_tak_does_not_vouch_for_a_gate_that_another_console_has_moved(site):  # 
     assert label().startswith("UNCONFIRMED")
     report(site[2], index, "done", state="open")
     eventually(lambda: label() == "open")
+
+
+def test_tak_does_not_vouch_for_a_gate_that_has_raised_an_event_since_its_report(site):  # noqa: F811
+    label = labels_in_tak(site[1], "gate-2")
+    report(site[2], site[1].send("close", targets=2)["index"], "done", state="closed")
+    eventually(lambda: label() == "closed")
+    eventually(lambda: site[1].call("GET", "/v1/nodes", target=2, wait="true").json["condition"] == "well")
+    site[2].call("POST", "/v1/events", "forced", wait="true")
+    assert label().startswith("UNCONFIRMED")
+    eventually(lambda: label() == "closed")
 
 
 def test_a_zones_stop_is_done_once_its_sirens_have_stopped(site, browser):  # noqa: F811
@@ -136,7 +139,7 @@ def test_a_retry_at_an_emptied_console_has_its_first_trys_time(lone_console, bro
     open_page(browser, lone_console)
     command = {**lone_console.send("close"), "repeat": True, "time": "2030-01-01T12:34:56Z"}
     shown, first = browser.execute_script("""const [command] = arguments;
-        return Promise.all([import("./outcome.js"), import("./page.js")]).then(([{ drawOutcome }, { timeOfDay }]) =>
+        return Promise.all([import("./recent.js"), import("./page.js")]).then(([{ drawOutcome }, { timeOfDay }]) =>
           [drawOutcome({ command, press: { time: 1e12 } }, true).textContent, timeOfDay(1e12)]);""", command)
     assert first in shown
 
@@ -152,15 +155,8 @@ def test_a_refused_report_leaves_the_units_state(mesh):
     assert row["state"] == "jammed"
 
 
-def test_a_gate_whose_topic_has_another_name_is_wanted_as_it_was_last_told(site):  # noqa: F811
-    for text in "open", "boom close":
-        report(site[2], site[1].send(text, targets=2, wait="accepted")["index"], "done", state=text.split()[-1])
-    row = eventually(lambda: (row := site[1].call("GET", "/v1/nodes", target=2).json)["state"] == "close"
-                     and row["last_command"]["receipt"] == "done" and row)
-    assert row["wanted"]["text"] == "boom close"
-
-
-def test_a_zones_stop_awaits_a_gate_that_has_sounded(site, browser):  # noqa: F811
+@pytest.mark.parametrize("site", [MANY_TOPICS], ids=["many"], indirect=True)
+def test_a_zones_stop_awaits_a_gate_that_has_a_siren(site, browser):  # noqa: F811
     report(site[2], site[1].send("sound", targets="zone:west", wait="accepted")["index"], "done")
     open_board(browser, site[1])
     press(browser, ".zone[value=west]")

@@ -10,7 +10,6 @@ import uuid
 
 import pytest
 from live_mesh import PATIENCE_S, eventually
-from open_bug import open_bug, promise
 from small_cluster import rows_of
 from test_bridge_faults import Proxy
 from test_console_page_faults import boot, report
@@ -35,7 +34,7 @@ def failed_close(console, gate, **options):
 def timeline_of(run, console, *stopped):
     logbook = console.data.with_suffix(".logbook")
     run("log", "export", logbook, "--data", console.data, *stopped)
-    run("timeline", logbook, "--out", logbook.with_suffix(".csv"))
+    run("timeline", logbook, "--all", "--out", logbook.with_suffix(".csv"))
     rows = rows_of(logbook.with_suffix(".csv"))
     logbook.unlink()
     logbook.with_suffix(".csv").unlink()
@@ -204,7 +203,7 @@ def test_the_timeline_names_a_gap_where_a_logbook_ends_early(mesh, cli, run):
     assert run("timeline", "early.logbook", second.data, "--out", "all.csv").returncode == 4
 
 
-def test_and_does_so_though_its_console_has_logged_nothing_since(mesh, cli, run):
+def test_the_timeline_names_a_logbooks_early_end_though_its_console_has_logged_nothing_since(mesh, cli, run):
     first, second = mesh.consoles
     first.send("early", wait="delivered")
     cli("log", "export", "early.logbook", "--data", first.data)
@@ -226,7 +225,7 @@ def test_the_timeline_marks_all_of_a_longer_history_that_was_given_up(mesh, cli,
     assert details["close"].startswith("only in the log of stray.logbook")
 
 
-def test_and_where_one_begins_late(mesh, run):
+def test_the_timeline_names_a_gap_where_a_logbook_begins_late(mesh, run):
     first, second = mesh.consoles
     index = failed_close(first, mesh.relays[0])["index"]
     first.stop()
@@ -243,7 +242,7 @@ def test_the_logbook_of_a_console_that_has_not_caught_up_is_not_called_complete(
     assert not json.loads(run("log", "export", "a.logbook", "--data", console.data, "--json").stdout).get("complete")
 
 
-def test_nor_is_an_export_at_one_that_is_cut_off(mesh, run):
+def test_an_export_at_a_console_that_is_cut_off_is_not_called_complete(mesh, run):
     console = mesh.consoles[0]
     console.send("early", wait="delivered")
     for node in mesh.nodes[1:]:
@@ -254,10 +253,24 @@ def test_nor_is_an_export_at_one_that_is_cut_off(mesh, run):
     assert "may go on after entry 1" in gaps_of(run, console.data)
 
 
-@pytest.mark.parametrize("data", ["unit/data", pytest.param("elsewhere", marks=open_bug)])
-def test_an_event_that_waits_at_a_unit_reaches_the_successors_console(make_mesh, cli, data):
-    mesh = make_mesh(consoles=1, relays=1)
-    console, sensor = mesh.nodes
+@pytest.mark.parametrize("name", ["log.csv", "a.logbook"])
+def test_an_export_just_after_a_cut_is_not_complete(mesh, run, name):
+    console, reader = mesh.consoles[0], mesh.relays[0]
+    console.send("early", wait="delivered")
+    reader.log(1)
+    export = "log", "export", name, "--url", reader.url, "--token-file", reader.bundle / "read-token", "--json"
+    assert json.loads(run(*export).stdout)["complete"]
+    (mesh.folder / name).unlink()
+    for node in set(mesh.nodes) - {reader}:
+        node.kill()
+    cut = run(*export)
+    assert (cut.returncode, json.loads(cut.stdout)["complete"]) == (4, False)
+
+
+@pytest.mark.parametrize("data, new_id", [("unit/data", 2), ("elsewhere", 2), ("unit/data", 3)])
+def test_an_event_that_waits_at_a_unit_reaches_the_successors_console(make_mesh, cli, data, new_id):
+    mesh = make_mesh(consoles=1, relays=new_id - 1)
+    console, sensor, *lost = mesh.nodes
     sensor.bundle, sensor.data = shutil.copytree(sensor.bundle, mesh.folder / "unit/bundle"), mesh.folder / data
     mesh.start()
     sensor.log(console.send("close", wait="delivered")["index"])
@@ -265,22 +278,29 @@ def test_an_event_that_waits_at_a_unit_reaches_the_successors_console(make_mesh,
     console.stop()
     assert sensor.call("POST", "/v1/events", "fire").status == 200
     sensor.stop()
+    for unit in lost:  # whose id the sensor takes
+        unit.stop()
+        mesh.nodes.remove(unit)
+        (mesh.folder / "nodes.csv").write_text(re.sub(r"\n2,.*", "", (mesh.folder / "nodes.csv").read_text()))
     cli("successor", "nodes.csv", "--out", "heirs", "--bundle", sensor.bundle, "--data", sensor.data,
         "--abandon-mesh", old_mesh)
-    told = cli("install", "heirs/2", "--to", sensor.bundle).stderr
+    told = cli("install", f"heirs/{new_id}", "--to", sensor.bundle).stderr
     assert "fire" in told
-    promise("will send them" in told)
-    assert "fire" not in cli("install", "heirs/2", "--to", sensor.bundle).stderr
+    assert "will send them" in told
+    assert "fire" not in cli("install", f"heirs/{new_id}", "--to", sensor.bundle).stderr
     shutil.rmtree(mesh.folder / "heirs")
     cli("successor", "nodes.csv", "--out", "heirs", "--bundle", console.bundle, "--data", console.data,
         "--abandon-mesh", old_mesh)
-    assert "will send them" in cli("install", "heirs/2", "--to", sensor.bundle).stderr
+    assert "will send them" in cli("install", f"heirs/{new_id}", "--to", sensor.bundle).stderr
     console.bundle, console.data = mesh.folder / "heirs/1", mesh.folder / "data/heir"
+    sensor.id = new_id
+    if sensor.data.exists():  # `install` moves only one beside the bundle
+        sensor.data.rename(mesh.folder / "aside")
     for node in mesh.nodes:
         cli("log", "import", "heirs/inherited-log.jsonl", "--bundle", node.bundle, "--data", node.data)
     mesh.start()
     [event] = eventually(lambda: console.call("GET", "/v1/events").lines)
-    assert (event["node"], event["text"]) == (2, "fire")
+    assert (event["node"], event["text"]) == (new_id, "fire")
 
 
 def gaps_of(run, *logbooks):
@@ -331,7 +351,7 @@ def gate_in_successor(mesh, cli, *payloads):
 
 
 def test_a_successor_offers_no_command_that_a_long_one_had_superseded(mesh, cli):
-    gate = gate_in_successor(mesh, cli, b"open", b"close " + random.Random(1).randbytes(194))
+    gate = gate_in_successor(mesh, cli, b"open", b"close:" + random.Random(1).randbytes(194))
     assert all(line["before_installation"] for line in gate.call("GET", "/v1/log", stale="true").lines)
     *entries, end = gate.call("GET", "/v1/inbox", stale="true", follow="false").lines
     assert not entries

@@ -36,8 +36,8 @@ def test_a_sign_off_that_is_undone_meanwhile_says_so(stranded_console) -> None:
 
 
 def test_a_mistyped_id_is_no_unit(lone_console) -> None:
-    lone_console.send(b"close", targets=77)
-    lone_console.log(1)
+    assert lone_console.submit(b"close", targets=77).refusal == (400, "invalid")
+    assert lone_console.send(b"close", targets=1, wait="delivered")["index"] == 1
     assert list(eventually(lambda: rows_at(lone_console))) == [1]
 
 

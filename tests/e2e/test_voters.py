@@ -51,7 +51,7 @@ def give_up_a_command(mesh, cli):
     assert stray.texts(2) == ["before", "given up"]
     mesh.swap([stray, *gone], survivors)
     ids = sorted(node.id for node in [stray, *gone])
-    eventually(lambda: sorted(console.status()["voters_missing"]) == ids)
+    console.await_pause_for(ids)
     cli("go-on", "--data", console.data, "--view", console.status()["view"], "--gone", ",".join(map(str, ids)),
         "--timeout", PATIENCE_S)
     console.send(b"after")
@@ -62,7 +62,7 @@ def test_a_unit_whose_log_went_further_than_the_order_to_go_on_halts_nobody_else
     stray, _, survivors = give_up_a_command(mesh, cli)
     console = survivors[0]
     stray.start()
-    eventually(lambda: any("wrong side" in alarm for alarm in stray.status()["alarms"]))
+    eventually(lambda: any("lacks this unit's entries 2 to 2" in alarm for alarm in stray.status()["alarms"]))
     console.send(b"beside the stray")
     for node in survivors:
         assert node.texts(3) == ["before", "after", "beside the stray"]

@@ -9,7 +9,7 @@ import subprocess
 from live_mesh import private_address
 
 
-def test_its_commands_close_the_gates_and_print_what_it_shows(emberline, repository, tmp_path):
+def test_the_walkthroughs_commands_close_the_gates_and_print_what_it_shows(emberline, repository, tmp_path):
     page = (repository / "docs/operators/walkthrough.md").read_text()
     blocks = re.findall(r"^```(\w+)\n(.*?)^```", page, re.M | re.S)
     script = "".join(text + "echo ====\n" for kind, text in blocks if kind == "sh")

@@ -89,7 +89,7 @@ def test_a_read_that_is_cut_off_behind_nginx_does_not_pass_for_whole(
     with ask_in_http_1_0(relay, behind_nginx(relay, settings)[1], target) as whole:
         assert [json.loads(line)["index"] for line in whole.read().splitlines()] == list(range(1, last + 1))
     for node in mesh.nodes:
-        node.kill()
+        node.stop()  # which leaves every entry in its table
     with closing(sqlite3.connect(relay.data / "node.db")) as database, database:
         database.execute("DELETE FROM entries WHERE place = ?", [last])
     relay.start()  # alone, it cannot refill that

@@ -19,7 +19,7 @@ fs::path emptied(const fs::path& folder) {
     return folder;
 }
 
-TEST(InstallationNonce, ItOutlastsTheLossOfEitherFolder) {
+TEST(InstallationNonce, OutlastsTheLossOfEitherFolder) {
     const ScratchFolder unit;
     const fs::path bundle = emptied(unit / "bundle");
     const fs::path data = emptied(unit / "data");

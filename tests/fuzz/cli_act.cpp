@@ -14,8 +14,10 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     Topic siren = Topic::declare("s", "go,stop", "stop");
     siren.once = true;
     for (const Topic& topic : {siren, Topic::declare("s", "", "")}) {
-        const Request request = read_request(text, topic, {"4", "Ridge 4"});
-        if (request.claim == Request::Claim::own && request.fault.empty()) {
+        const Entry entry{.payload = {data, data + size}, .targets = {NodeId{4}}};
+        const Request request =
+            request_of(entry, topic, NodeId{4}, "Ridge 4").value_or(Request{.fault = "other"});
+        if (request.fault.empty()) {
             require(topic.actions.empty() || std::ranges::count(topic.actions, request.action) > 0,
                     "only a listed action is run");
             require(!short_text_fault(request.action), "an action can be the unit's state");
@@ -28,7 +30,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
                 "a state survives a save");
     }
     if (const std::optional<Cursor> cursor = parse_cursor(text)) {
-        require(cursor_text(*cursor) == text, "a cursor has one spelling");
+        require(cursor_text(*cursor) == text.substr(0, text.find(inbox_mark)), "a cursor has one spelling");
     }
     return 0;
 }

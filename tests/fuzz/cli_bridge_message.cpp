@@ -1,4 +1,4 @@
-// Any message from a broker gives a submit or an InputError, and no date gives it a wait below zero.
+// Any message from a broker gives a submit or an InputError, and no date puts it in the future.
 #include "cli/bridge/command_message.h"
 #include "cli/bridge/retained_cursor.h"
 #include "core/base/require.h"
@@ -9,9 +9,8 @@ namespace {
 void try_message(const std::string& message) {
     using namespace emberline;
     try {
-        const std::string wait = read_message(message, {}).dated_query();
-        require(wait.starts_with("&waited_s=") && wait.find('-') == std::string::npos,
-                "a wait is no less than 0");
+        const Given given = read_message(message, {}).given;
+        require(given.start <= given.end, "a span starts before its end");
     } catch (const InputError& error) {
         require(*error.what() != '\0', "a refusal has a reason");
     }

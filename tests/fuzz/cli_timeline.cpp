@@ -34,7 +34,7 @@ void merge(const std::string& text) {
         std::vector<TimelineSource> sources;
         sources.emplace_back(saved(file, text), "input");
         sources.emplace_back(whole, "whole");
-        TimelineMerge{std::move(sources)}.run([](const TimelineRow& row, double /*progress*/) {
+        TimelineMerge{std::move(sources), false}.run([](const TimelineRow& row, double /*progress*/) {
             const std::string all = row.time + row.kind + row.text + row.targets + row.outcome + row.detail;
             require(printable(all) == all, "a row is printable");
         });

@@ -1,4 +1,4 @@
-// Any riders and results, from any neighbour, are used or refused, and what the node then says fits a hello.
+// Any riders and results, from any neighbour, are used or refused, and what the node then says fits a frame.
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "core/base/require.h"
@@ -6,7 +6,6 @@
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
     using namespace emberline;
-    constexpr std::size_t rider_bytes_max = 100;
     FuzzedDataProvider input{data, size};
     const NodeConfig config{
         .id = NodeId{1}, .role = input.ConsumeBool() ? Role::console : Role::relay, .nodes_at_founding = 9};
@@ -27,7 +26,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
         census.hear_rider(now, time, sender, {}, bytes);
         census.hear_notice(time, {{.topic = Topic::census}, input.ConsumeIntegral<std::uint8_t>(), bytes});
         census.look(now, time);
-        require(census.rider(now, time).size() <= rider_bytes_max, "a rider fits");
+        require(census.rider(now, time).size() <= census_rider_bytes_max, "a rider fits");
         std::ignore = census.status_of(sender, time);
         std::ignore = census.links(time);
     }

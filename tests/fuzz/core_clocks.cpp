@@ -24,7 +24,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
                 handshake.hear(Instant{}, BootId{source}, in, 1);
                 break;
             case 1:
-                ledger.announce(source, read_announcement(in), time);
+                ledger.announce(source, read_announcement(in), time, time);
                 break;
             case 2:
                 ledger.drop(source, time);

@@ -8,6 +8,7 @@
 #include "core/service/roster/node_roster.h"
 #include "core/support/log_rig.h"
 #include "core/wire/key_answer.h"
+#include "core/wire/key_call.h"
 
 namespace emberline {
 namespace {
@@ -54,7 +55,7 @@ bool offer(const Bytes& bytes) {
         require(read_key_answer(write_key_answer(*answer)) == answer, "an answer comes back");
         keys.hear_answer({}, {answer->number, {{self, answer->wraps.begin()->second}}});
     }
-    require(!read_history_call(config.mesh, bytes), "no tag is guessed");
+    require(!read_key_call(config.mesh, bytes), "no tag is guessed");
     require(keys.number() == 0, "no wrap is guessed");
     return !notices.notices().empty() || keys.next();
 }
@@ -69,8 +70,13 @@ void fuzz(ByteView input) {
     const Signature signature = sign(key, marked);
     marked.insert(marked.end(), signature.begin(), signature.end());
     offer(marked);
-    if (const std::optional<AdminRecord> order = read_order(marked)) {
-        require(read_order(sign_admin_record(key, *order)) == order, "an order comes back");
+    if (std::optional<AdminRecord> order = read_order(marked)) {
+        const Bytes again = sign_admin_record(key, *order);
+        if (auto* const history = std::get_if<History>(&*order)) {  // its name covers the padding too
+            history->name = name_of_history(again);
+            history->signed_record = again;
+        }
+        require(read_order(again) == order, "an order comes back");
     }
     if (const std::optional<LateSignature> late = read_late_signature(marked)) {
         require(read_late_signature(sign_late(key, MeshId{1}, *late)) == late, "a late signature comes back");

@@ -2,6 +2,7 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "core/base/require.h"
+#include "core/migrate/former_record.h"
 #include "core/service/admin/admin_record.h"
 #include "core/service/command/command_pack.h"
 #include "core/service/proof/authority.h"
@@ -88,7 +89,7 @@ void fuzz_log(const std::string& key, LogIndex index, const Bytes& bytes) {
                          Seed{1}};
     FormerFailures{{{former_failures_key, bytes}}, *node.writes, entries}.add(1);
     OwnCommands own{{{own_commands_key, bytes}}, *node.writes, *node.log};
-    own.hear_request(gate, {{.target = gate, .index = 1, .failed = true}});
+    own.hear_request(gate, {{.target = gate, .index = 1}});
     require(own.newest_skipped() < node.log->first_index(), "only what the log lacks was skipped");
     writer.report({1, Outcome::done});
     node.sync();
@@ -96,14 +97,14 @@ void fuzz_log(const std::string& key, LogIndex index, const Bytes& bytes) {
     require(writer.take_notice({}).value_or(Notice{}).body.size() <= notice_bytes_max, "a notice is bounded");
 }
 
-void fuzz_console(std::uint64_t version, const Bytes& bytes) {
+void fuzz_console(std::uint64_t version, const Bytes& saved) {
     ConsoleRig console;
+    const auto no_topic = [](const Submission&) { return std::string{}; };
+    const Bytes bytes =
+        upgrade_records({{{command_key(0), saved}}}, NodeId{1}, no_topic).records.at(command_key(0));
     const std::optional<CommandRecord> command = decode_command(bytes);
     console.disk.records[command ? command_key(command->progress.ticket) : last_id_key] = bytes;
-    for (const char* key :
-         {"console/logged/1", "console/keys/0", "log/tries/0000000000", "console/endings/0000000000"}) {
-        console.disk.records[key] = bytes;
-    }
+    console.disk.records["log/tries/0000000000"] = bytes;
     console.boot();
     for (const StoredEntry& entry : {StoredEntry{.kind = MessageKind::extended, .body = bytes},
                                      StoredEntry{.body = mark_key_list(bytes)}}) {

@@ -1,9 +1,11 @@
 // Any line of an exported log gives an entry or an InputError, and so does adding that entry to a copy.
 // Any list of targets gives units, one zone or an InputError.
+// Any cursor of an inbox gives a place that survives being written.
 #include <nlohmann/json.hpp>
 
 #include "core/base/require.h"
 #include "core/service/read/transfer.h"
+#include "daemon/api/inbox_place.h"
 #include "daemon/api/log_line.h"
 #include "daemon/api/target_words.h"
 
@@ -36,6 +38,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     for (const char* const start : {"", "zone:", "node ", "zone:e,"}) {
         read_targets(start + std::string{data, data + size});
     }
+    const InboxPlace place{std::string{data, data + size}};
+    require(InboxPlace{place.cursor_for(place.place())}.owed() == place.owed(),
+            "a cursor keeps what is owed");
     try {
         const LogLine line = parse_log_line(std::string{data, data + size});
         require(parse_log_line(to_line(entry_document(line.mesh, line.entry, {}))).entry == line.entry,

@@ -52,7 +52,7 @@ TEST_F(DirectCopiesTest, HearsayIsHeededButNotPassedOn) {
     EXPECT_FALSE(copies.finds_group_held(WallTime{1s}));
 }
 
-TEST_F(DirectCopiesTest, TheirNumberIsBounded) {
+TEST_F(DirectCopiesTest, TheNumberOfCopiesIsBounded) {
     for (std::uint32_t peer = 1; peer < 500; ++peer) {
         hear(0s, peer, {.frame = frame, .finds_group_held = true});
     }

@@ -242,5 +242,15 @@ TEST(Figures, ACommandIsUnconfirmedOnlyIfItsConsoleAndTargetsStayedConnected) {
     EXPECT_EQ(report.counts.unconfirmed, 1);
 }
 
+TEST(Figures, ASupersededCommandIsNotUnconfirmed) {
+    Scenario scenario = told_line(2, {10s});
+    scenario.commands[0].targets = {NodeId{2}};
+    ToldRun run{scenario};
+    run.spread(0, {1, 2});
+    run.recorder.superseded(0);
+    const RunReport report = run.recorder.finish();
+    EXPECT_EQ(std::pair(report.counts.superseded, report.counts.unconfirmed), std::pair(1UL, 0UL));
+}
+
 }  // namespace
 }  // namespace emberline

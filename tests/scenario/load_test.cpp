@@ -1,4 +1,5 @@
 #include "scenario/scenario.h"
+#include "source_folder.h"
 #include "support/refusal.h"
 #include "support/scratch_folder.h"
 

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <numbers>
+
 #include "scenario/geometry.h"
 #include "support/refusal.h"
 #include "support/scratch_folder.h"
@@ -32,6 +34,52 @@ TEST(Roster, DegreesBecomeMetresHoweverTheyAreSpelled) {
             offset_of_second(read(fmt::format("id;role;lat;lon\n1;relay;45;-122\n2;relay;{}", second)));
         EXPECT_NEAR(offset.x_m, 788.4, 0.5) << second;
         EXPECT_NEAR(offset.y_m, 1111.3, 0.5) << second;
+    }
+}
+
+TEST(Roster, APointThatWasMovedInOnlyOnePairOfColumnsIsNamed) {
+    using Grid = Point (*)(double, double);
+    const std::initializer_list<Grid> grids{
+        [](double latitude, double longitude) {
+            return Point{longitude, latitude};
+        },
+        [](double latitude, double longitude) {  // Web Mercator
+            return Point{111'319.49 * longitude,
+                         6'378'137 * std::atanh(std::sin(latitude * std::numbers::pi / 180))};
+        },
+        [](double latitude, double longitude) {  // local feet, with X to the north
+            return Point{364'606 * (latitude - 45), 258'684 * (longitude + 122)};
+        }};
+    Random random{Seed{7}};
+    for (const Grid grid : grids) {
+        for (const int moved : {0, 1, 7, 12}) {
+            std::string table = "X,Y,id,role,Latitude,Longitude\n";
+            for (int id = 1; id <= 12; ++id) {
+                const double latitude = 45.01 + 0.001 * static_cast<double>(random.below(50));
+                const double longitude = -121.99 + 0.001 * static_cast<double>(random.below(70));
+                const Point point = grid(latitude + (id == moved ? 0.002 : 0), longitude);
+                table += fmt::format("{:.5f},{:.5f},{},relay,{:.4f},{:.4f}\n", point.x_m, point.y_m, id,
+                                     latitude, longitude);
+            }
+            const std::string doubt = read(table).doubt_of_places;
+            EXPECT_EQ(doubt.empty(), moved == 0) << table;
+            EXPECT_TRUE(moved == 0 || doubt.find(fmt::format("node {},", moved)) != std::string::npos)
+                << doubt;
+        }
+    }
+}
+
+TEST(Roster, APointInOneCellMustAgreeWithLatitudeAndLongitude) {
+    const auto doubt = [](std::string_view second) {
+        return read(fmt::format("WKT,id,role,lat,lon\nPOINT (-122 45),1,relay,45,-122\n{},2,relay,45.01,-122",
+                                second))
+            .doubt_of_places;
+    };
+    for (const std::string_view same : {"POINT (-122.0 45.01)", "Point Z(-122 45.01 310)", "", "no point"}) {
+        EXPECT_EQ(doubt(same), "") << same;
+    }
+    for (const std::string_view moved : {"POINT (-122 45.02)", "SRID=4326;MULTIPOINT ((-122.01 45.01))"}) {
+        EXPECT_NE(doubt(moved), "") << moved;
     }
 }
 

@@ -57,5 +57,24 @@ SEEDED_STORY(AbsenceStory, NoConsoleIsDroppedWhileItDrivesOrStandsAtAPostOnBurst
     }
 }
 
+// Each false report floods the mesh twice.
+SEEDED_STORY(AbsenceStory, LinksThatFadeForASecondRaiseFewFalseAlarms) {
+    Scenario scenario = large_field(false);
+    scenario.radio.burst = 1s;
+    add_load(scenario, nodes(1, consoles), 3, 0s, 30s);
+    Mesh mesh{scenario};
+    warm_up(mesh);
+    std::set<std::pair<NodeId, std::uint64_t>> denials;
+    while (mesh.now() < 30s) {
+        mesh.run_for(500ms);
+        for (const auto& [key, notice] : mesh.host(node(80)).gossip_store().notices()) {
+            if (key.topic == Topic::absence && notice.version % 2 == 1) {
+                denials.emplace(key.author, notice.version);
+            }
+        }
+    }
+    figure("denied_reports", static_cast<double>(denials.size()));
+}
+
 }  // namespace
 }  // namespace emberline

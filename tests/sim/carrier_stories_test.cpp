@@ -176,8 +176,7 @@ protected:
         const NodeStatus before = mesh.status(second_console);
         std::vector<NodeId> gone = before.voters;
         std::erase_if(gone, [](NodeId voter) { return voter > gateway; });
-        backup.order_to_go_on(second_console, gone);
-        ASSERT_TRUE(mesh.run_until([&] { return mesh.status(second_console).view > before.view; }, 60s));
+        ASSERT_TRUE(backup.go_on(second_console, gone, mesh.nodes().size()));
         ASSERT_TRUE(makes_progress(mesh, 90s));
     }
 
@@ -205,7 +204,7 @@ TEST_P(SplitAtALink, ALostGatewayBringsNoGivenUpKeyAndRaisesAnAlarm) {
         EXPECT_EQ(mesh.status(survivor).revocation.key_name, before.key_name);
     }
     EXPECT_EQ(mesh.status(thief).revocation.key, 0U);
-    EXPECT_THAT(mesh.status(gateway).alarms, Contains(HasSubstr("another history and another key")));
+    EXPECT_THAT(mesh.status(gateway).alarms, Contains(HasSubstr("Halted. History")));
 }
 
 TEST_P(SplitAtALink, ALostGatewayThatHearsTheMeshGivesAnEmptiedUnitNoCheckpoint) {
@@ -225,7 +224,7 @@ TEST_P(SplitAtALink, TwoKeysOfOneNumberRaiseAnAlarm) {
     lose_the_base_and_go_on();
     change_key(backup, second_console, {.new_key = true}, node(13));
     bring_the_gateway_back();
-    EXPECT_THAT(mesh.status(gateway).alarms, Contains(HasSubstr("another history and another key")));
+    EXPECT_THAT(mesh.status(gateway).alarms, Contains(HasSubstr("Halted. History")));
 }
 
 TEST_P(SplitAtALink, AListenerThatTheOtherSideHasRevokedRaisesAnAlarm) {

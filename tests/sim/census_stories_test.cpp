@@ -1,6 +1,5 @@
 // Consoles that all want a census, while commands make each one slow.
 #include "sim/stories.h"
-#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -38,7 +37,7 @@ TEST(CensusStory, ConsolesThatWatchDoNotEndASlowCensus) {
 }
 
 // A change of key waits for it, and should come after about 90 s even on a larger field.
-TEST(OpenBug, ACensusUnderLoadEndsInTimeForAChangeOfKey) {
+SEEDED_STORY(OpenBug, ACensusUnderLoadEndsInTimeForAChangeOfKey) {
     Scenario scenario = incident_field();
     add_load(scenario, nodes(5, 12), 20, TrueTime{}, TrueTime{120s});
     Mesh mesh{scenario};
@@ -49,10 +48,10 @@ TEST(OpenBug, ACensusUnderLoadEndsInTimeForAChangeOfKey) {
     mesh.run_for(20s);
     bool waits = true;
     mesh.call(waiter, [](Node& at, Instant now) { at.want_census(now, true); });
-    for (; waits && mesh.now() < TrueTime{110s}; mesh.run_for(2s)) {
-        mesh.call(waiter, [&](Node& at, Instant) { waits = at.awaits_census(); });
-    }
-    expect_open_bug([&] { EXPECT_FALSE(waits); });
+    figure("census_s", seconds_until(mesh, [&] {
+               mesh.call(waiter, [&](Node& at, Instant) { waits = at.awaits_census(); });
+               return !waits;
+           }));
 }
 
 LinkSurvey survey_links(Mesh& mesh) {

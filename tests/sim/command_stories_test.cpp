@@ -126,18 +126,20 @@ TEST_F(CommandStory, ACommandFromOutOfRangeExpiresOnlyWhenThatIsCertain) {
     EXPECT_THAT(log_of(gate), ElementsAre("sound siren", "close gate 7"));
 }
 
-TEST_F(CommandStory, AnUrgentCommandCancelsTheOlderOneForItsGateAcrossRestarts) {
+TEST_F(CommandStory, AnUrgentCommandSupersedesTheOlderOneAtItsGateAcrossRestarts) {
     mesh.cut(FaultKind::partition, {truck});
     restart(truck);
     const Ticket open = send(truck, lasting("open", {gate}));
     send(truck, lasting("sound"));
     send(truck, urgent("close", {gate}));
-    EXPECT_EQ(progress(truck, open).state, CommandState::cancelled);
     restart(truck);
     mesh.heal();
-    ASSERT_TRUE(all_deliver(2));
-    EXPECT_EQ(progress(truck, open).state, CommandState::cancelled);
-    EXPECT_THAT(log_of(gate), ElementsAre("close", "sound"));
+    ASSERT_TRUE(all_deliver(3));
+    mesh.run_for(1s);
+    EXPECT_THAT(progress(truck, open).receipts, ElementsAre(Receipt{gate, ReceiptState::cancelled}));
+    EXPECT_THAT(log_of(gate), ElementsAre("close", "open", "sound"));
+    EXPECT_THAT(ask(gate, [](Node& node, Instant) { return node.entry(2).value().superseded_at; }),
+                ElementsAre(gate));
 }
 
 TEST_F(CommandStory, OfTwoRacingOperatorsOneIsToldThatTheOtherWon) {

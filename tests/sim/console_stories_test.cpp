@@ -10,7 +10,7 @@ Scenario busy_field(double per_second) {
     return scenario;
 }
 
-SEEDED_STORY(ConsoleStory, OneThatIsSilentForTenMinutesDelaysNobodyAndIsAsFastAsEver) {
+SEEDED_STORY(ConsoleStory, AConsoleThatIsSilentForTenMinutesDelaysNobodyAndIsAsFastAsEver) {
     Scenario scenario = field(grid_of(25), 3);
     add_load(scenario, nodes(2, 3), 0.2, 0s, 610s);
     add_load(scenario, {node(1)}, 1, 602s, 603s);
@@ -25,14 +25,14 @@ double stall_after_one_is_lost_to(FaultKind fault) {
     return play(scenario, 40s).stall;
 }
 
-SEEDED_STORY(ConsoleStory, OneThatIsLostStallsTheRestForFiveSecondsAtMost) {
+SEEDED_STORY(ConsoleStory, AConsoleThatIsLostStallsTheRestForFiveSecondsAtMost) {
     figure("crash_stall_s", stall_after_one_is_lost_to(FaultKind::crash));
     figure("pause_stall_s", stall_after_one_is_lost_to(FaultKind::pause));
     figure("jam_stall_s", stall_after_one_is_lost_to(FaultKind::jam));
     figure("mute_stall_s", stall_after_one_is_lost_to(FaultKind::mute));
 }
 
-SEEDED_STORY(ConsoleStory, OneThatDrivesOutOfRangeAndBackLosesNoCommand) {
+SEEDED_STORY(ConsoleStory, AConsoleThatDrivesOutOfRangeAndBackLosesNoCommand) {
     Scenario scenario = busy_field(10);
     add_load(scenario, nodes(2, 12), 10, 25s, 60s);  // the rest, whom it must not stall
     const Point home = scenario.nodes[0].place;
@@ -42,7 +42,7 @@ SEEDED_STORY(ConsoleStory, OneThatDrivesOutOfRangeAndBackLosesNoCommand) {
     EXPECT_EQ(report.counts.accepted, report.counts.submitted);
 }
 
-SEEDED_STORY(ConsoleStory, OneThatDiesWithAVoterStallsTheRestForTenSecondsAtMost) {
+SEEDED_STORY(ConsoleStory, AConsoleThatDiesWithAVoterStallsTheRestForTenSecondsAtMost) {
     for (std::size_t voter_index = 0; voter_index < 2; ++voter_index) {
         Scenario scenario = busy_field(10);
         Mesh rehearsal{scenario};
@@ -66,7 +66,7 @@ SEEDED_STORY(ConsoleStory, AJoinCausesNoStall) {
     figure("stall_s", play(scenario, 40s).stall);
 }
 
-SEEDED_STORY(ConsoleStory, OneThatSignsOffIsNotWaitedFor) {
+SEEDED_STORY(ConsoleStory, AConsoleThatSignsOffIsNotWaitedFor) {
     Mesh mesh{field(grid_of(25), 3)};
     warm_up(mesh);
     mesh.call(node(1), [](Node& console, Instant now) { console.sign_off(now); });
@@ -89,7 +89,7 @@ TEST(ConsoleStory, OverloadAloneDropsNobody) {
     EXPECT_TRUE(makes_progress(mesh, 60s));
 }
 
-SEEDED_STORY(ConsoleStory, OneThatRebootsEveryTwentySecondsCannotKeepStallingTheRest) {
+SEEDED_STORY(ConsoleStory, AConsoleThatRebootsEveryTwentySecondsCannotKeepStallingTheRest) {
     Scenario scenario = field(grid_of(25), 3);
     // The others go on until it is back, or its own wait for readmission would count as a stall.
     add_load(scenario, nodes(2, 3), 2, 0s, 350s);
@@ -102,7 +102,7 @@ SEEDED_STORY(ConsoleStory, OneThatRebootsEveryTwentySecondsCannotKeepStallingThe
     figure("others_p90_s", report.consoles.at(1).everywhere.p90);
 }
 
-SEEDED_STORY(ConsoleStory, OneThatFlapsCannotKeepStallingTheRest) {
+SEEDED_STORY(ConsoleStory, AConsoleThatFlapsCannotKeepStallingTheRest) {
     Scenario scenario = field(grid_of(25), 3);
     add_load(scenario, nodes(2, 3), 2, 0s, 200s);
     for (TrueTime at = 10s; at < 200s; at += 8s) {

@@ -1,7 +1,8 @@
 // Power cuts, and disks that are empty, old, full or damaged.
 #include "core/replica/log/log_records.h"
+#include "sim/gate_story.h"
 #include "sim/simulated_register.h"
-#include "sim/stories.h"
+#include "sim/swarm/simulated_gate.h"
 
 namespace emberline {
 namespace {
@@ -89,24 +90,58 @@ TEST(DiskStory, ARolledBackConsoleRepeatsNothing) {
     EXPECT_TRUE(makes_progress(mesh));
 }
 
-TEST(DiskStory, ARolledBackConsoleDoesNotSendACommandThatItHadCancelled) {
-    Mesh mesh{field(yard_of(12), 1)};
-    mesh.cut(FaultKind::partition, {node(1)});
-    warm_up(mesh);
-    const Mesh::Label open =
-        mesh.submit(node(1), {.payload = {'o'}, .expiry = std::nullopt, .targets = {node(7)}});
-    mesh.run_for(1s);
-    mesh.act(ActionKind::copy_disk, node(1));
-    mesh.submit(node(1), {.payload = {'c'}, .urgent = true, .targets = {node(7)}});
-    mesh.run_for(1s);
-    ASSERT_EQ(mesh.submitted().at(open).progress.state, CommandState::cancelled);
+TEST(DiskStory, NoCommandOfARolledBackConsoleFollowsTheUrgentOneThatCameAfterIt) {
+    for (const NodeId second : {node(1), node(2)}) {
+        Mesh mesh{field(yard_of(12), 2)};
+        mesh.cut(FaultKind::partition, {node(1)});
+        warm_up(mesh);
+        mesh.submit(node(1), to_gate("open", node(7)));
+        mesh.run_for(1s);
+        mesh.act(ActionKind::copy_disk, node(1));
+        mesh.submit(second, to_gate("close", node(7), true));
+        if (second == node(1)) {
+            mesh.heal();
+        }
+        mesh.run_for(30s);
 
-    mesh.crash(node(1));
-    mesh.act(ActionKind::restore_disk, node(1));
-    mesh.boot(node(1));
-    mesh.heal();
-    mesh.run_for(30s);
-    EXPECT_THAT(mesh.delivered(node(7)), IsEmpty());
+        mesh.crash(node(1));
+        mesh.act(ActionKind::restore_disk, node(1));
+        mesh.boot(node(1));
+        mesh.heal();
+        mesh.run_for(30s);
+        EXPECT_THAT(moves_of(mesh, node(7)), ElementsAre("close"));
+    }
+}
+
+// The console sees what it would see after a plain restart with no "close", so it sends the "open". But its
+// age has no bound.
+TEST(DiskStory, NoGateOpensForARolledBackConsoleThoughTheUrgentCloseWasOnNoOtherDisk) {
+    for (const bool is_rolled_back : {false, true}) {
+        Mesh mesh{field(yard_of(12), 2)};
+        SimulatedGate gate{mesh, node(7)};
+        const auto run_for = [&](Duration time) {
+            for (const TrueTime end = mesh.now() + time; mesh.now() < end; mesh.run_for(200ms)) {
+                gate.step();
+            }
+        };
+        warm_up(mesh);
+        mesh.cut(FaultKind::partition, {node(1)});
+        run_for(30s);
+        mesh.submit(node(1), to_gate("open", node(7)));
+        run_for(1s);
+        if (is_rolled_back) {
+            mesh.act(ActionKind::copy_disk, node(1));
+            mesh.submit(node(1), to_gate("close", node(7), true));
+            run_for(1s);
+            mesh.crash(node(1));
+            mesh.act(ActionKind::restore_disk, node(1));
+            mesh.boot(node(1));
+        }
+        mesh.heal();
+        run_for(60s);
+        EXPECT_THAT(moves_of(mesh, node(7)), ElementsAre("open"));
+        EXPECT_EQ(gate.moves().size(), is_rolled_back ? 0U : 1U);
+    }
 }
 
 TEST(DiskStory, NothingIsAcceptedWhileMostVotersCannotSave) {

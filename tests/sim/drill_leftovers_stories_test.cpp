@@ -73,8 +73,7 @@ protected:
         mesh.run_for(30s);
         std::vector<NodeId> named = mesh.status(console).voters;
         std::erase_if(named, [&](NodeId one) { return mesh.host(one).is_up(); });
-        office.order_to_go_on(console, named);
-        ASSERT_TRUE(mesh.run_until([&] { return mesh.status(console).view > go_on_view_step; }, 2min));
+        ASSERT_TRUE(office.go_on(console, named, mesh.nodes().size()));
         switch_on(gone);
         mesh.run_for(1min);
         ASSERT_EQ(mesh.status(console).voters.size(), voters_max);
@@ -103,8 +102,8 @@ protected:
         std::vector<NodeId> named = mesh.status(console).voters;
         std::erase_if(named, [&](NodeId one) { return mesh.host(one).is_up(); });
         const ViewNumber ended = mesh.status(console).view;
-        restored.order_to_go_on(console, named);
-        ASSERT_TRUE(mesh.run_until([&] { return mesh.status(console).view > ended; }, 2min));
+        ASSERT_TRUE(restored.go_on(console, named, mesh.nodes().size()));
+        mesh.run_for(20s);
         mesh.cut(FaultKind::partition, lost);
         switch_on(lost);
         ASSERT_TRUE(mesh.run_until([&] { return mesh.status(gate).view > ended; }, 5min));
@@ -127,6 +126,7 @@ protected:
         return texts;
     }
 
+    bool has_gone_on(NodeId unit) { return mesh.status(unit).history.own.name != 0; }
     KeyName key_of(NodeId unit) { return mesh.status(unit).revocation.key_name; }
 
     Agreement real;
@@ -145,10 +145,10 @@ TEST_P(AfterADrill, TheStraysKeyShutsNoSoundGateOut) {
     mesh.boot(stray);
     mesh.run_for(5min);
     expect_base_on(key);
-    EXPECT_THAT(mesh.status(stray).alarms, Contains(HasSubstr("another history and another key")));
+    EXPECT_THAT(mesh.status(stray).alarms, Contains(HasSubstr("another log and another key")));
 }
 
-TEST_P(AfterADrill, NorDoesItWhileTheMeshHasNoConsole) {
+TEST_P(AfterADrill, TheStraysKeyShutsNoSoundGateOutWhileTheMeshHasNoConsole) {
     hold_drill([&] { change_key(of_drill, {gate}); });
     const KeyName key = key_of(console);
     switch_off(base);
@@ -158,7 +158,7 @@ TEST_P(AfterADrill, NorDoesItWhileTheMeshHasNoConsole) {
     expect_base_on(key);
 }
 
-TEST_P(AfterADrill, NorDoesItIfTheDrillHadAnOrderToGoOn) {
+TEST_P(AfterADrill, TheStraysKeyShutsNoSoundGateOutIfTheDrillHadAnOrderToGoOn) {
     hold_drill([&] {
         go_on(of_drill);
         change_key(of_drill, {gate});
@@ -176,14 +176,14 @@ TEST_P(AfterADrill, NorDoesItIfTheDrillHadAnOrderToGoOn) {
 TEST_P(AfterADrill, AMeshThatHasLoggedNothingSinceDoesNotFollowTheDrillsOrderToGoOn) {
     hold_drill([&] { go_on(of_drill); });
     mesh.boot(stray);
-    EXPECT_FALSE(mesh.run_until([&] { return mesh.status(gateway).view > go_on_view_step; }, 5min));
+    EXPECT_FALSE(mesh.run_until([&] { return has_gone_on(gateway); }, 5min));
 }
 
 TEST_P(AfterADrill, LostVotersThatHaveResumedByThemselvesStillFollowATrueOrder) {
     expect_lost_voters_to_follow([] {});
 }
 
-TEST_P(AfterADrill, SoTheyDoIfTheSurvivorsHaveChangedTheKey) {
+TEST_P(AfterADrill, LostVotersFollowATrueOrderIfTheSurvivorsHaveChangedTheKey) {
     expect_lost_voters_to_follow([&] { change_key(restored); });
 }
 
@@ -236,7 +236,7 @@ TEST_P(AfterADrill, AnEmptiedUnitGivesTheStraysKeyUpForTheMeshs) {
     expect_base_on(key);
 }
 
-TEST_P(AfterADrill, ItDoesSoThoughBothKeysHaveOneNumber) {
+TEST_P(AfterADrill, AnEmptiedUnitGivesTheStraysKeyUpThoughBothKeysHaveOneNumber) {
     hold_drill([&] { change_key(of_drill); });
     change_key(restored);
     const KeyName key = key_of(console);
@@ -289,16 +289,55 @@ TEST_P(BesideAStrayConsole, AnEmptiedUnitBringsTheMeshItsOwnEventAndNotTheDrills
 }
 
 TEST_P(BesideAStrayConsole, AMeshThatHasGoneOnListsNoEventOfTheDrill) {
-    hold_drill([&] { ASSERT_TRUE(makes_progress(mesh)); });
+    hold_drill([&] {
+        ASSERT_TRUE(makes_progress(mesh));
+        raise(stray, "drill");
+    });
     go_on(restored);
     mesh.boot(stray);
     mesh.run_for(1min);
-    raise(stray, "drill");
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(stray).halted; }, 2min));
+    raise(stray, "raised now");
     mesh.run_for(2min);
-    EXPECT_THAT(events_at(console), IsEmpty());
+    EXPECT_THAT(events_at(console), testing::ElementsAre("raised now"));
 }
 
-TEST_P(BesideAStrayConsole, NorDoesAnEmptiedUnitBringItOne) {
+TEST_P(BesideAStrayConsole, OpenBugAnEventThatItRaisesBeforeItHaltsReachesTheMesh) {
+    hold_drill([&] { ASSERT_TRUE(makes_progress(mesh)); });
+    go_on(restored);
+    mesh.boot(stray);
+    raise(stray, "raised now");
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(stray).halted; }, 3min));
+    mesh.run_for(2min);
+    expect_open_bug([&] { EXPECT_THAT(events_at(console), testing::ElementsAre("raised now")); });
+}
+
+// The guarantees' limit: nothing tells it from a true event that has waited at a cut-off unit, which must
+// come.
+TEST_P(AfterADrill, AnEventThatStillWaitsAtTheForgottenUnitIsListedLikeACutOffUnits) {
+    hold_drill([&] {
+        switch_off(base);
+        raise(stray, "drill");
+    });
+    go_on(restored);
+    mesh.boot(stray);
+    mesh.run_for(3min);
+    EXPECT_THAT(events_at(console), testing::ElementsAre("drill"));
+}
+
+TEST_P(AfterADrill, AnEventThatHasWaitedAtACutOffUnitThroughAnOrderToGoOnIsListed) {
+    switch_off(base);
+    raise(stray, "fire");
+    mesh.crash(stray);
+    switch_on(base);
+    mesh.run_for(1min);
+    go_on(restored);
+    mesh.boot(stray);
+    mesh.run_for(3min);
+    EXPECT_THAT(events_at(console), testing::ElementsAre("fire"));
+}
+
+TEST_P(BesideAStrayConsole, AnEmptiedUnitBringsTheMeshNoEventOfTheDrill) {
     hold_drill([&] { ASSERT_TRUE(makes_progress(mesh)); });
     go_on(restored);
     empty_the_gateway_beside_the_stray();
@@ -309,32 +348,29 @@ TEST_P(BesideAStrayConsole, NorDoesAnEmptiedUnitBringItOne) {
     EXPECT_THAT(events_at(console), testing::ElementsAre("real"));
 }
 
-// A unit that had a needless order before the mesh's last power cut looks the same, and its events are true.
-TEST_P(BesideAStrayConsole, OpenBugNorIsOneListedIfTheDrillHadGoneOn) {
+TEST_P(BesideAStrayConsole, NoEventOfADrillThatHadGoneOnIsListed) {
     hold_drill([&] { go_on(of_drill); });
     mesh.boot(stray);
     mesh.run_for(1min);
     raise(stray, "drill");
     mesh.run_for(2min);
-    expect_open_bug([&] { EXPECT_THAT(events_at(console), IsEmpty()); });
+    EXPECT_THAT(events_at(console), IsEmpty());
 }
 
-// So does the sole survivor of a true order, to the voters that it gave up.
-TEST_P(BesideAStrayConsole, OpenBugAnUnusedMeshDoesNotFollowOneThatWentOnAlone) {
+TEST_P(BesideAStrayConsole, AnUnusedMeshDoesNotFollowOneThatWentOnAlone) {
     hold_drill([&] {
         switch_off(base);
         std::vector<NodeId> named = mesh.status(stray).voters;
         std::erase(named, stray);
-        of_drill.order_to_go_on(stray, named);
-        ASSERT_TRUE(mesh.run_until([&] { return mesh.status(stray).view > go_on_view_step; }, 3min));
+        ASSERT_TRUE(of_drill.go_on(stray, named));
         mesh.run_for(10s);
     });
     mesh.boot(stray);
-    mesh.run_for(5min);
-    expect_open_bug([&] { EXPECT_LT(mesh.status(gate).view, go_on_view_step); });
+    EXPECT_FALSE(mesh.run_until([&] { return has_gone_on(gate); }, 5min));
+    EXPECT_FALSE(has_gone_on(stray));
 }
 
-TEST_P(BesideAStrayConsole, TheEventOfAUnitThatAnOrderToGoOnLeftBehindIsListed) {
+TEST_P(BesideAStrayConsole, AUnitThatAnOrderToGoOnLeftBehindHaltsAndItsEventReachesBothConsoles) {
     const LogIndex kept = mesh.delivered_count(console);
     mesh.crash(console);
     ASSERT_TRUE(makes_progress(mesh, 1min));
@@ -349,12 +385,14 @@ TEST_P(BesideAStrayConsole, TheEventOfAUnitThatAnOrderToGoOnLeftBehindIsListed) 
     mesh.run_for(30s);
     std::vector<NodeId> named = mesh.status(console).voters;
     std::erase(named, console);
-    restored.order_to_go_on(console, named);
+    ASSERT_TRUE(restored.go_on(console, named, mesh.nodes().size()));
     ASSERT_TRUE(makes_progress(mesh, 3min));
     mesh.boot(stray);
     mesh.run_for(1min);
     raise(stray, "real");
-    ASSERT_LT(mesh.status(stray).view, go_on_view_step);
+    ASSERT_TRUE(mesh.status(stray).halted);
+    EXPECT_THAT(events_at(stray), testing::ElementsAre("real"));
+    mesh.run_for(1min);
     EXPECT_THAT(events_at(console), testing::ElementsAre("real"));
 }
 

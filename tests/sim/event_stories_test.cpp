@@ -1,7 +1,6 @@
 // Sensors tell the consoles, outside the order.
 #include "sim/simulated_register.h"
 #include "sim/stories.h"
-#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -145,47 +144,30 @@ TEST(EventStory, AConsoleThatLacksEntriesTakesItAllTheSame) {
     EXPECT_TRUE(hears_within(mesh, node(2), 1, 5s));
 }
 
-TEST(EventStory, AConsoleThatHearsItLateGivesItTheSamePlaceInTheLog) {
-    Mesh mesh{field(yard_of(7), 2)};
-    warm_up(mesh);
-    ASSERT_TRUE(makes_progress(mesh));
-    mesh.crash(node(2));
-    const LogIndex next = mesh.delivered_count(node(1)) + 1;
-    raise_at(mesh, node(3), "FIRE");
-    mesh.run_for(5s);
-    ASSERT_TRUE(makes_progress(mesh));
-    mesh.boot(node(2));
-    ASSERT_TRUE(hears_within(mesh, node(2), 1, 30s));
-    mesh.call(node(2), [&](Node& at, Instant now) { EXPECT_EQ(at.events(now).at(0).heard_before, next); });
-}
-
-TEST(EventStory, AConsoleThatIsCutOffGivesItNoPlaceBeforeWhatItHasMissed) {
-    Mesh mesh{field(yard_of(9), 2)};
-    warm_up(mesh);
-    mesh.cut(FaultKind::partition, nodes(2, 3));
-    mesh.run_for(30s);
-    mesh.submit(node(1), "missed");
-    mesh.run_for(30s);
-    ASSERT_EQ(mesh.delivered_count(node(1)), 1U);
-    raise_at(mesh, node(3), "FIRE");
-    ASSERT_TRUE(hears_within(mesh, node(2), 1, 30s));
-    mesh.heal();
-    mesh.run_for(2min);
-    for (const NodeId console : nodes(1, 2)) {
-        mesh.call(console, [](Node& at, Instant now) { EXPECT_EQ(at.events(now).at(0).heard_before, 2U); });
+TEST(EventStory, EveryConsoleHasTheIndexThatItsUnitHadWhenItRaisedIt) {
+    for (const NodeId unit :
+         nodes(2, 4)) {  // a console and a relay that are cut off, and a relay that is not
+        Mesh mesh{field(yard_of(9), 2)};
+        warm_up(mesh);
+        mesh.cut(FaultKind::partition, nodes(2, 3));
+        const auto miss_one = [&](std::size_t count) {
+            mesh.submit(node(1), "missed");
+            ASSERT_TRUE(mesh.run_until([&] { return mesh.delivered_count(node(4)) == count; }, 60s));
+        };
+        miss_one(1);
+        raise_at(mesh, unit, "FIRE");
+        mesh.run_for(1s);
+        mesh.crash(unit);
+        mesh.boot(unit);
+        miss_one(2);
+        mesh.heal();
+        mesh.run_for(2min);
+        for (const NodeId console : nodes(1, 2)) {
+            mesh.call(console, [&](Node& at, Instant now) {
+                EXPECT_EQ(at.events(now).at(0).raised_before, unit == node(4) ? 2U : 1U);
+            });
+        }
     }
-}
-
-TEST(EventStory, OpenBugNorDoesOneThatHasYetToNoticeItsCut) {
-    Mesh mesh{field(yard_of(9), 2)};
-    warm_up(mesh);
-    mesh.cut(FaultKind::partition, nodes(2, 3));
-    mesh.submit(node(1), "missed");
-    ASSERT_TRUE(mesh.run_until([&] { return mesh.delivered_count(node(1)) == 1; }, 30s));
-    raise_at(mesh, node(2), "FIRE");
-    std::optional<LogIndex> place;
-    mesh.call(node(2), [&](Node& at, Instant now) { place = at.events(now).at(0).heard_before; });
-    expect_open_bug([&] { EXPECT_NE(place, 1U); });
 }
 
 TEST(EventStory, AConsoleThatSleptTellsItAgain) {
@@ -286,6 +268,28 @@ TEST(EventStory, AConsoleIsToldAgainWhatItsCardDidNotTake) {
         mesh.act(ActionKind::wipe_disk, node(2));
         mesh.boot(node(2));
         EXPECT_FALSE(hears_within(mesh, node(2), 1, 3min));
+    }
+}
+
+TEST(EventStory, AConsoleIsToldWhatItsCardDidNotTakeHoweverLongItStaysOff) {
+    for (const auto& [off_for, other_restarts] : {std::pair{3min, false}, {20min, false}, {20min, true}}) {
+        Mesh mesh{field(yard_of(7), 2)};
+        warm_up(mesh);
+        mesh.act(ActionKind::fill_disk, node(2));
+        raise_at(mesh, node(3), "FIRE");
+        mesh.run_for(17s);
+        ASSERT_THAT(heard_at(mesh, node(2)), ElementsAre("FIRE"));
+        mesh.act(ActionKind::copy_disk, node(2));
+        mesh.crash(node(2));
+        mesh.act(ActionKind::restore_disk, node(2));
+        mesh.run_for(off_for);
+        if (other_restarts) {
+            mesh.crash(node(1));
+            mesh.boot(node(1));
+        }
+        mesh.run_for(off_for);
+        mesh.boot(node(2));
+        EXPECT_TRUE(hears_within(mesh, node(2), 1, 60s)) << off_for.count();
     }
 }
 

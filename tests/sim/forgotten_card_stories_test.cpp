@@ -111,13 +111,13 @@ TEST_P(Outpost, ACardForgottenAfterADrillWithNoCommandsDoesNotStopTheMesh) {
     EXPECT_THAT(mesh.status(gateway).alarms, IsEmpty());
 }
 
-TEST_P(Outpost, OneWithAShorterLogHaltsToo) {
+TEST_P(Outpost, ACardWithAShorterLogHaltsToo) {
     hold_drill([&] { add_views(8); });
     send(3);
     expect_only_the_outpost_to_halt();
 }
 
-TEST_P(Outpost, OneThatHasHaltedGivesAnEmptiedUnitNoCheckpoint) {
+TEST_P(Outpost, ACardThatHasHaltedGivesAnEmptiedUnitNoCheckpoint) {
     hold_drill([&] {
         send(1);
         add_views(8);
@@ -130,7 +130,7 @@ TEST_P(Outpost, OneThatHasHaltedGivesAnEmptiedUnitNoCheckpoint) {
     EXPECT_EQ(mesh.status(gateway).view, 0U);
 }
 
-TEST_P(Outpost, OneWhoseLogLeadsIntoTheMeshsLaterViewRejoins) {
+TEST_P(Outpost, ACardWhoseLogLeadsIntoTheMeshsLaterViewRejoins) {
     hold_drill([] {});
     send(3);
     add_views(3);
@@ -140,7 +140,7 @@ TEST_P(Outpost, OneWhoseLogLeadsIntoTheMeshsLaterViewRejoins) {
     EXPECT_TRUE(makes_progress(mesh, 3min));
 }
 
-TEST_P(Outpost, ItRejoinsThoughItsOnlyPeerHasStartedAtThePresent) {
+TEST_P(Outpost, ACardRejoinsThoughItsOnlyPeerHasStartedAtThePresent) {
     hold_drill([] {});
     meet_a_late_starter();
     mesh.host(outpost).answer_to(real);

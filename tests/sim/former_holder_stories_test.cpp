@@ -28,7 +28,7 @@ TEST_F(FormerHolderStory, AGateThatIsLeftOnIsNoTwinOfItsReplacement) {
     }
 }
 
-TEST_F(FormerHolderStory, NorDoTheTwoTakeAVoteFromEachOther) {
+TEST_F(FormerHolderStory, AGateAndItsReplacementTakeNoVoteFromEachOther) {
     ASSERT_THAT(mesh.status(console).voters, testing::Contains(gate));
     replace_by_spare(office.enrol(gate, Role::relay));
     mesh.run_for(120s);

@@ -1,10 +1,7 @@
 // One side of a cut changes the key and is lost with the register. The rest go on, with a backup of it.
-#include "core/wire/frame_cipher.h"
-#include "core/wire/history_call.h"
 #include "scenario/provisioning.h"
 #include "sim/simulated_register.h"
 #include "sim/stories.h"
-#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -14,8 +11,6 @@ using testing::HasSubstr;
 
 class GivenUpKey : public testing::Test {
 protected:
-    explicit GivenUpKey(MeshOptions options = {}) : mesh(scenario, std::move(options)) {}
-
     // The given-up key has no wrap for the four voters that survive.
     void SetUp() override {
         mesh.run_for(15s - mesh.now());
@@ -38,9 +33,7 @@ protected:
         std::ranges::for_each(apart, [&](NodeId one) { mesh.crash(one); });
         mesh.heal();
         mesh.host(node(1)).agreement().give_up_after(kept);
-        const ViewNumber view = mesh.status(node(1)).view;
-        backup.order_to_go_on(node(1), lost);
-        ASSERT_TRUE(mesh.run_until([&] { return mesh.status(node(1)).view > view; }, 60s));
+        ASSERT_TRUE(backup.go_on(node(1), lost));
         ASSERT_TRUE(makes_progress(mesh, 90s));
         survivors = mesh.running();
     }
@@ -80,13 +73,16 @@ protected:
             ASSERT_EQ(status.revocation.key, wanted.key);
             ASSERT_EQ(status.revocation.key_name, wanted.key_name);
             EXPECT_EQ(status.revocation.last_order, wanted.last_order);
-            EXPECT_THAT(status.alarms, IsEmpty());
+            if (!status.alarms.empty()) {
+                EXPECT_THAT(status.alarms, ElementsAre(HasSubstr("Units in range have halted")));
+                EXPECT_TRUE(mesh.host(lost[0]).is_up() && mesh.status(lost[0]).halted);
+            }
         }
         EXPECT_EQ(demand_progress(mesh, survivors, 90s, {}), std::nullopt);
     }
 
     const Scenario scenario = field(yard_of(24), 2);
-    Mesh mesh;
+    Mesh mesh{scenario};
     SimulatedRegister original{scenario, mesh};
     SimulatedRegister backup{scenario, mesh};
     std::vector<NodeId> lost;
@@ -100,80 +96,19 @@ TEST_F(GivenUpKey, ALostUnitThatReturnsShutsNobodyOutAndRaisesAnAlarm) {
     mesh.run_for(3min);
     expect_survivors_on(before);
     for (int look = 0; look < 10; ++look) {
-        ASSERT_THAT(mesh.status(lost[0]).alarms, Contains(HasSubstr("another history and another key")));
+        ASSERT_THAT(mesh.status(lost[0]).alarms, Contains(HasSubstr("Halted. History")));
         mesh.run_for(1min);
     }
 }
 
-class RecordedCalls : public GivenUpKey {
-protected:
-    RecordedCalls() : GivenUpKey({.spares = {{node(24), {0, 0}}}}) {}
-};
-
-TEST_F(RecordedCalls, DoNotRaiseTheAlarmOfASplitAgain) {
-    std::vector<Bytes> calls;
-    mesh.on_air = [&](const AirRecord& air) {
-        if (read_history_call(mesh.host(node(1)).config().mesh, air.frame)) {
-            calls.emplace_back(air.frame.begin(), air.frame.end());
-        }
-    };
-    lost.push_back(node(2));
-    std::ranges::for_each(lost, [&](NodeId one) { mesh.boot(one); });
-    mesh.run_for(4min);
-    ASSERT_THAT(mesh.status(node(1)).alarms, Contains(HasSubstr("split")));
-    mesh.on_air = {};
-    std::ranges::for_each(lost, [&](NodeId one) { mesh.crash(one); });
-    mesh.run_for(5min);
-    for (const Bytes& call : calls) {
-        mesh.transmit(spare_node(0), call);
-        mesh.run_for(2s);
-        ASSERT_THAT(mesh.status(node(1)).alarms, IsEmpty());
-    }
-}
-
-TEST_F(RecordedCalls, OpenBugNorDoThoseThatAForgedLabelOfTheFuturePrompted) {
-    const MeshId id = mesh.host(node(1)).config().mesh;
-    Origin forged{.node = node(99), .view = mesh.status(node(1)).view};
-    Slot present = 0;
-    Bytes call;
-    mesh.on_air = [&](const AirRecord& air) {
-        present = std::max(present, read_label(air.frame).value_or(Label{}).origin.slot);
-        if (const auto heard = read_history_call(id, air.frame);
-            heard && heard->knows_of_split && heard->prompted_at == forged.slot) {
-            call.assign(air.frame.begin(), air.frame.end());
-        }
-    };
-    lost.push_back(node(2));
-    std::ranges::for_each(lost, [&](NodeId one) { mesh.boot(one); });
-    mesh.run_for(4min);
-    forged.slot = present + 8min / stamp_tick;
-    const TrueTime due = mesh.now() + 8min;
-    for (int tries = 0; tries < 600 && call.empty(); ++tries) {
-        mesh.transmit(spare_node(0), FrameCipher{MeshKey{}}.seal(forged, LabelForm::full, Bytes(8)));
-        mesh.run_for(100ms);
-    }
-    ASSERT_FALSE(call.empty());
-    mesh.on_air = {};
-    std::ranges::for_each(lost, [&](NodeId one) { mesh.crash(one); });
-    mesh.run_for(due - mesh.now());
-    ASSERT_THAT(mesh.status(node(1)).alarms, IsEmpty());
-    for (int tries = 0; tries < 5; ++tries) {
-        mesh.transmit(spare_node(0), call);
-        mesh.run_for(2s);
-    }
-    expect_open_bug([&] { EXPECT_THAT(mesh.status(node(1)).alarms, Not(Contains(HasSubstr("split")))); });
-}
-
-TEST_F(GivenUpKey, EveryNodeTellsOfTheSplitIfTheLostSideReturnsWithItsConsole) {
+TEST_F(GivenUpKey, TheLostSideHaltsWholeIfItReturnsWithItsConsole) {
     mesh.boot(node(2));
     std::ranges::for_each(lost, [&](NodeId one) { mesh.boot(one); });
     mesh.run_for(3min);
     ASSERT_EQ(mesh.status(node(1)).pause, std::nullopt);
-    ASSERT_EQ(mesh.status(node(2)).pause, std::nullopt);
-    ASSERT_NE(mesh.status(node(1)).view_name, mesh.status(node(2)).view_name);
     for (int look = 0; look < 6; ++look) {
         for (const NodeId one : mesh.running()) {
-            ASSERT_THAT(mesh.status(one).alarms, Contains(HasSubstr("has split the mesh")));
+            ASSERT_EQ(mesh.status(one).halted, std::ranges::count(survivors, one) == 0);
         }
         mesh.run_for(30s);
     }

@@ -5,11 +5,11 @@
 #include "scenario/provisioning.h"
 #include "sim/simulated_register.h"
 #include "sim/stories.h"
-#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
 
+using testing::HasSubstr;
 using testing::SizeIs;
 
 // Commands flow until the voters are struck, at 10 s.
@@ -60,15 +60,17 @@ protected:
 
     // As `emberline go-on` does, it signs again if the survivors first had to finish a plan that seats the
     // gone.
-    void go_on(NodeId at, const std::vector<NodeId>& gone) {
+    void go_on(NodeId at, const std::vector<NodeId>& gone, std::optional<std::size_t> answering = {}) {
         for (int orders = 0; orders < 2; ++orders) {
             const NodeStatus before = mesh.status(at);
             if (std::ranges::find_first_of(before.voters, gone) != before.voters.end()) {
-                office.order_to_go_on(at, gone);
+                ASSERT_TRUE(office.go_on(at, gone, answering));
                 ASSERT_TRUE(mesh.run_until([&] { return mesh.status(at).view > before.view; }, 60s));
             }
         }
     }
+
+    HistoryName history_of(NodeId one) { return mesh.status(one).history.own.name; }
 
     void expect_whole_again() {
         EXPECT_TRUE(makes_progress(mesh, 90s));
@@ -90,6 +92,7 @@ TEST_F(GoOnStory, AfterAPowerCutThatThreeVotersDoNotSurvive) {
     ASSERT_TRUE(stands_still());
     go_on(node(1), gone);
     expect_whole_again();
+    EXPECT_EQ(history_of(node(1)), 0U);
 }
 
 TEST_F(GoOnStory, WithTwoVotersLeft) {
@@ -99,21 +102,30 @@ TEST_F(GoOnStory, WithTwoVotersLeft) {
     expect_whole_again();
 }
 
-TEST_F(GoOnStory, WithAStandInThatRestartsOnTheWay) {
+TEST_F(GoOnStory, ANodeThatRestartsOnTheWayRefusesItsRecordAndTakesTheNext) {
     const std::vector<NodeId> gone = destroy(voters_max);
     ASSERT_TRUE(stands_still());
-    const NodeId stand_in = mesh.running().back();
-    office.order_to_go_on(stand_in, gone);
+    const NodeId first = mesh.running().back();
+    office.order_to_go_on(first, gone);
     mesh.run_for(2s);
-    mesh.crash(stand_in);
-    mesh.boot(stand_in);
-    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(stand_in).view > view; }, 60s));
-    go_on(stand_in, gone);
+    const History for_last_boot = office.sign_history(first, mesh.running().size());
+    mesh.crash(first);
+    mesh.boot(first);
+    EXPECT_FALSE(office.begin(for_last_boot));
+    go_on(first, gone);
     expect_whole_again();
 }
 
+TEST_F(GoOnStory, ANodeWhoseLogHasMovedRefusesItsRecord) {
+    const History stale = office.sign_history(node(1), 24);
+    ASSERT_TRUE(makes_progress(mesh));
+    EXPECT_FALSE(office.begin(stale));
+    EXPECT_TRUE(makes_progress(mesh));
+}
+
 TEST_F(GoOnStory, OnlyOnceEveryOtherVoterAnswersAndASecondOrderMayNameMore) {
-    const std::vector<NodeId> gone = destroy(6);
+    const std::vector<NodeId> gone = destroy(4);
+    cut_power();
     office.order_to_go_on(node(1), {gone.begin(), gone.end() - 1});
     ASSERT_TRUE(stands_still());
     go_on(node(1), gone);
@@ -143,6 +155,8 @@ TEST_F(GoOnStory, ACommandThatOnlyTheGoneHeldKeepsItsPlace) {
     office.order_to_go_on(voters.back(), gone);
     mesh.run_for(7s);
     mesh.heal();
+    mesh.run_for(13s);
+    ASSERT_TRUE(office.begin(office.sign_history(voters.back(), mesh.running().size())));
     expect_whole_again();
 }
 
@@ -155,7 +169,7 @@ TEST_F(GoOnStory, TheStatusGivesTheSerialThatACorrectedOrderMustPass) {
 }
 
 // To the survivors, that console might as well have sent nothing.
-TEST_F(GoOnStory, AConsoleWhoseCommandOnlyTheGoneKnewRaisesAnAlarmOnItsReturn) {
+TEST_F(GoOnStory, AConsoleWhoseCommandOnlyTheGoneKnewHaltsOnItsReturn) {
     std::vector<NodeId> apart(voters.begin(), voters.begin() + 5);
     apart.push_back(node(2));
     mesh.run_for(5s);
@@ -169,13 +183,13 @@ TEST_F(GoOnStory, AConsoleWhoseCommandOnlyTheGoneKnewRaisesAnAlarmOnItsReturn) {
     mesh.heal();
     mesh.submit(node(1), "open");
     mesh.host(node(1)).agreement().give_up_after(kept);
-    office.order_to_go_on(node(1), gone);
-    mesh.run_for(90s);
+    go_on(node(1), gone);
+    mesh.run_for(70s);
     ASSERT_GT(mesh.delivered_count(node(1)), kept);
 
     mesh.boot(node(2));
     mesh.run_for(60s);
-    EXPECT_THAT(mesh.status(node(2)).alarms, testing::Contains(describe(Alarm::views_conflict)));
+    EXPECT_THAT(mesh.status(node(2)).alarms, ElementsAre(HasSubstr("lacks this unit's entries")));
     const Mesh::Label refused = mesh.submit(node(2), "stop");
     const Mesh::Label sound = mesh.submit(node(1), "stop");
     mesh.run_for(30s);
@@ -184,7 +198,7 @@ TEST_F(GoOnStory, AConsoleWhoseCommandOnlyTheGoneKnewRaisesAnAlarmOnItsReturn) {
 }
 
 // From this side, the hidden are no different from the destroyed of WithTwoVotersLeft.
-TEST_F(GoOnStory, WithoutAMajorityThatRunsElsewhereBothSidesRaiseAnAlarmWhenTheyMeet) {
+TEST_F(GoOnStory, WithoutAMajorityThatRunsElsewhereTheSmallerSideHaltsWhenTheyMeet) {
     std::vector<NodeId> hidden(voters.begin(), voters.begin() + 5);
     std::vector<NodeId> apart = hidden;
     apart.push_back(node(2));
@@ -195,15 +209,18 @@ TEST_F(GoOnStory, WithoutAMajorityThatRunsElsewhereBothSidesRaiseAnAlarmWhenThey
     mesh.submit(node(1), "open");
     mesh.run_for(20s);
     mesh.host(node(1)).agreement().give_up_after(kept);
-    office.order_to_go_on(node(1), hidden);
-    mesh.run_for(90s);
+    go_on(node(1), hidden, 24 - apart.size());
+    mesh.run_for(70s);
     ASSERT_GT(std::min(mesh.delivered_count(node(1)), mesh.delivered_count(node(2))), kept);
 
     mesh.heal();
     mesh.run_for(2min);
-    for (const NodeId console : nodes(1, 2)) {
-        EXPECT_THAT(mesh.status(console).alarms, testing::Contains(describe(Alarm::split)));
+    for (const NodeId one : mesh.nodes()) {
+        EXPECT_EQ(mesh.status(one).halted, std::ranges::count(apart, one) > 0) << mesh.status(one).summary;
     }
+    EXPECT_EQ(mesh.submitted().at(mesh.submit(node(2), "stop")).refusal, Refusal::halted);
+    const Mesh::Label sound = mesh.submit(node(1), "stop");
+    EXPECT_TRUE(mesh.run_until([&] { return mesh.submitted().at(sound).accepted_at.has_value(); }, 10s));
 }
 
 // Two relays are cut off, and the voters run on without them.
@@ -225,12 +242,23 @@ protected:
         mesh.run_for(30s);
     }
 
-    bool says_split(NodeId one) {
-        return std::ranges::count(mesh.status(one).alarms, describe(Alarm::split)) > 0;
+    void expect_all_in_the_mesh() {
+        for (const NodeId one : mesh.running()) {
+            const NodeStatus status = mesh.status(one);
+            ASSERT_EQ(history_of(one), 0U) << status.summary;
+            ASSERT_TRUE(status.caught_up && !status.pause && !status.halted) << status.summary;
+            ASSERT_THAT(status.alarms, IsEmpty());
+        }
+    }
+
+    void go_on_apart() {
+        go_on(apart.front(), voters, apart.size());
+        const auto has_followed = [&](NodeId one) { return !mesh.host(one).is_up() || history_of(one) != 0; };
+        ASSERT_TRUE(mesh.run_until([&] { return std::ranges::all_of(apart, has_followed); }, 2min));
     }
 
     void go_on_and_change_the_key(const UnitChange& change) {
-        go_on(apart.front(), voters);
+        go_on_apart();
         office.sign(change);
         ASSERT_TRUE(office.hand_to(node(1)));
         ASSERT_TRUE(mesh.run_until([&] { return office.has_taken_effect(node(1)); }, 60s));
@@ -251,58 +279,41 @@ protected:
     std::vector<NodeId> apart;
 };
 
-TEST_F(NeedlessGoOn, EveryNodeSaysThatTheMeshIsSplitAndTheRelaysThatTheyAreCutOff) {
+TEST_F(NeedlessGoOn, TheRelaysComeBackAndTheMeshRunsOn) {
     for (int change = 0; change < 3; ++change) {
         restart_a_console();
     }
-    go_on(apart.front(), voters);
+    go_on_apart();
     mesh.submit(node(1), "close");
     mesh.run_for(20s);
     mesh.heal();
-    mesh.run_for(2min);
+    const auto has_mesh_paused = [&] { return mesh.status(node(1)).pause.has_value(); };
+    EXPECT_FALSE(mesh.run_until(has_mesh_paused, 3min));
     for (int look = 0; look < 30; ++look) {
-        for (const NodeId one : mesh.running()) {
-            const NodeStatus status = mesh.status(one);
-            const bool is_apart = std::ranges::count(apart, one) > 0;
-            ASSERT_TRUE(says_split(one)) << status.summary;
-            ASSERT_EQ(status.pause.has_value(), is_apart) << status.summary;
-            ASSERT_NE(status.caught_up, is_apart);
-        }
+        expect_all_in_the_mesh();
         mesh.run_for(20s);
     }
-    expect_emptying_to_mend_it();
+    EXPECT_TRUE(makes_progress(mesh, 30s));
 }
 
-TEST_F(NeedlessGoOn, EveryNodeSaysSoThoughTheWorkingSideHasChangedItsKey) {
+TEST_F(NeedlessGoOn, TheRelaysComeBackThoughTheWorkingSideHasChangedItsKey) {
     go_on_and_change_the_key({.new_key = true});
     mesh.run_for(3min);
-    for (const NodeId one : mesh.running()) {
-        ASSERT_TRUE(says_split(one)) << mesh.status(one).summary;
-    }
-    expect_emptying_to_mend_it();
+    expect_all_in_the_mesh();
+    EXPECT_TRUE(makes_progress(mesh, 30s));
 }
 
 TEST_F(NeedlessGoOn, RelaysThatWereRevokedForItRaiseNoAlarmInTheMesh) {
     go_on_and_change_the_key({.revoked = apart});
     for (int look = 0; look < 5; ++look) {
         mesh.run_for(1min);
-        ASSERT_FALSE(says_split(node(1)));
+        ASSERT_THAT(mesh.status(node(1)).alarms, IsEmpty());
     }
 }
 
-TEST_F(NeedlessGoOn, OpenBugTheRelaysRejoinByThemselves) {
-    go_on(apart.front(), voters);
-    mesh.submit(node(1), "close");
-    mesh.run_for(20s);
-    mesh.heal();
-    mesh.run_for(5min);
-    expect_open_bug([&] { EXPECT_EQ(mesh.delivered_count(apart.front()), mesh.delivered_count(node(1))); });
-}
-
-// A lone relay stays in the view that the order made, so it goes on offering that decision.
 TEST_F(NeedlessGoOn, TheMeshStillEndsTheViewThatTheOrderEndedElsewhere) {
     mesh.crash(apart.back());
-    go_on(apart.front(), voters);
+    go_on_apart();
     mesh.submit(node(1), "close");
     mesh.run_for(10s);
     mesh.heal();
@@ -314,15 +325,17 @@ TEST_F(NeedlessGoOn, TheMeshStillEndsTheViewThatTheOrderEndedElsewhere) {
     expect_emptying_to_mend_it();
 }
 
-TEST_F(GoOnStory, OrdersAtBothSidesOfACutLeadToViewsFarApart) {
+TEST_F(GoOnStory, OfOrdersAtBothSidesOfACutTheLargerSidesStandsWhicheverIsLater) {
     mesh.run_for(5s);
     destroy(voters_max);
     const NodeId relay = mesh.running().back();
     mesh.cut(FaultKind::partition, {relay});
-    office.order_to_go_on(relay, voters);
-    go_on(node(1), voters);
-    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(relay).view > view; }, 60s));
-    EXPECT_TRUE(are_of_two_histories(mesh.status(relay).view, mesh.status(node(1)).view));
+    go_on(node(1), voters, mesh.running().size() - 1);
+    go_on(relay, voters, 1);
+    mesh.heal();
+    EXPECT_TRUE(mesh.run_until([&] { return mesh.status(relay).halted; }, 60s));
+    mesh.crash(relay);
+    expect_whole_again();
 }
 
 class TwoStandIns : public GoOnStory, public testing::WithParamInterface<int> {};
@@ -333,8 +346,12 @@ TEST_P(TwoStandIns, OrdersThatAreSecondsApartMakeOneHistory) {
     mesh.run_for(60s);
     const std::vector<NodeId> left = mesh.running();
     office.order_to_go_on(left.back(), voters);
+    mesh.run_for(20s);
+    const History first = office.sign_history(left.back(), left.size());
+    const History second = office.sign_history(left.at(2), left.size());
+    ASSERT_TRUE(office.begin(first));
     mesh.run_for(GetParam() * 1s);
-    office.order_to_go_on(left.at(2), voters);
+    office.begin(second);
     expect_whole_again();
     EXPECT_EQ(find_breach(mesh, left), std::nullopt);
 }
@@ -374,7 +391,8 @@ protected:
         mesh.crash(node(2));
         mesh.heal();
         mesh.host(node(1)).agreement().give_up_after(kept);
-        go_on(node(1), lost);
+        // The register may have been lost too.
+        ASSERT_TRUE(SimulatedRegister(scenario, mesh).go_on(node(1), lost));
         ASSERT_TRUE(makes_progress(mesh, 90s));
     }
 
@@ -396,9 +414,11 @@ protected:
         EXPECT_EQ(mesh.status(emptied).view, mesh.status(node(1)).view);
         EXPECT_EQ(demand_progress(mesh, sound, 90s, {}), std::nullopt);
         for (const NodeId one : sound) {
-            EXPECT_THAT(mesh.status(one).alarms, IsEmpty());
+            EXPECT_THAT(mesh.status(one).alarms,
+                        testing::AnyOf(IsEmpty(), ElementsAre(HasSubstr("Units in range have halted"))));
         }
-        EXPECT_THAT(mesh.status(lost[0]).alarms, ElementsAre(describe(Alarm::views_conflict)));
+        EXPECT_TRUE(mesh.status(lost[0]).halted);
+        EXPECT_THAT(mesh.status(lost[0]).alarms, ElementsAre(HasSubstr("lacks this unit's entries")));
     }
 
     // It gets the index of the last command that was given up, which had the same target.
@@ -468,7 +488,7 @@ TEST_F(GivenUpHistory, AnEmptiedUnitDeliversNoneOfItAndLeavesItForTheMeshs) {
     expect_in_the_mesh(lost[1]);
 }
 
-TEST_F(GivenUpHistory, AlsoIfItRestartsMeanwhile) {
+TEST_F(GivenUpHistory, AnEmptiedUnitLeavesItThoughItRestartsMeanwhile) {
     mislead(lost[1]);
     mesh.run_for(60s);
     ASSERT_EQ(mesh.status(lost[1]).tip, mesh.status(lost[0]).tip);
@@ -479,15 +499,21 @@ TEST_F(GivenUpHistory, AlsoIfItRestartsMeanwhile) {
     expect_in_the_mesh(lost[1]);
 }
 
-TEST_F(GivenUpHistory, AlsoIfItHearsTheMeshInTheMiddleOfItsRefill) {
-    mislead(lost[1]);
-    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(lost[1]).entries_refilled > 0; }, 60s));
-    ASSERT_GT(mesh.status(lost[1]).entries_missing, 0U);
-    mesh.heal();
-    expect_in_the_mesh(lost[1]);
+DRAWN_STORY(GivenUpRefill, AnEmptiedUnitLeavesItForTheMeshsWhenItIsHalfDone) {
+    struct Story : GivenUpHistory {
+        void TestBody() override {
+            ASSERT_NO_FATAL_FAILURE(SetUp());
+            mislead(lost[1]);
+            ASSERT_TRUE(mesh.run_until([&] { return mesh.status(lost[1]).entries_refilled > 0; }, 60s));
+            need_scene(mesh.status(lost[1]).entries_missing > 0, "the refill is under way");
+            mesh.heal();
+            expect_in_the_mesh(lost[1]);
+        }
+    };
+    Story{}.TestBody();
 }
 
-TEST_F(GivenUpHistory, AlsoIfItStartsAtThePresent) {
+TEST_F(GivenUpHistory, AnEmptiedUnitThatStartsAtThePresentLeavesIt) {
     mislead(lost[1]);
     mesh.call(lost[1], [](Node& relay, Instant now) { relay.start_at_present(now); });
     mesh.run_for(60s);
@@ -501,7 +527,7 @@ TEST_F(GivenUpHistory, AlsoIfItStartsAtThePresent) {
     EXPECT_GT(mesh.status(lost[1]).first_index, 1U);
 }
 
-TEST_F(GivenUpHistory, AlsoIfItIsAConsole) {
+TEST_F(GivenUpHistory, AnEmptiedConsoleLeavesIt) {
     mislead(node(2));
     mesh.run_for(60s);
     ASSERT_EQ(mesh.status(node(2)).tip, mesh.status(lost[0]).tip);
@@ -512,7 +538,7 @@ TEST_F(GivenUpHistory, AlsoIfItIsAConsole) {
     EXPECT_EQ(mesh.delivered(node(2)), mesh.delivered(node(1)));
 }
 
-TEST_F(GivenUpHistory, AlsoIfItsRecordsWereDamaged) {
+TEST_F(GivenUpHistory, AUnitWhoseRecordsWereDamagedLeavesIt) {
     const NodeId damaged = lost[1];
     mesh.cut(FaultKind::partition, {lost[0], damaged});
     mesh.boot(lost[0]);
@@ -569,8 +595,10 @@ protected:
     }
 };
 
-TEST_F(GivenUpRevocation, ItIsInForceOnlyOnceItIsInTheLogAgain) {
+TEST_F(GivenUpRevocation, ARevocationIsInForceOnlyOnceItIsInTheLogAgain) {
     mesh.boot(lost[0]);
+    mesh.run_for(1min);
+    ASSERT_TRUE(office.hand_to(node(1)));
     ASSERT_TRUE(mesh.run_until([&] { return mesh.status(node(1)).revocation.orders == 1; }, 3min));
     mesh.run_for(10s);
     EXPECT_EQ(orders_in_the_log(), 1U);
@@ -595,7 +623,7 @@ protected:
     }
 };
 
-TEST_F(GivenUpKeyAndTheLastConsole, ItIsNotUsedWhileItsOrderIsNotInTheLog) {
+TEST_F(GivenUpKeyAndTheLastConsole, TheKeyIsNotUsedWhileItsOrderIsNotInTheLog) {
     const NodeId survivor = mesh.running().back();
     mesh.boot(lost[0]);
     mesh.run_for(3min);
@@ -617,7 +645,7 @@ protected:
 };
 
 // To that unit they are accepted commands of a mesh that is paused.
-TEST_F(GivenUpHistoryAndASleeper, AUnitThatMissedTheOrderAndTookGivenUpCommandsRaisesAnAlarm) {
+TEST_F(GivenUpHistoryAndASleeper, AUnitThatMissedTheOrderAndTookGivenUpCommandsHalts) {
     const std::vector<NodeId> sound = mesh.running();
     std::swap(mesh.host(sleeper).agreement(), given_up);
     mesh.cut(FaultKind::partition, {lost[0], sleeper});
@@ -631,7 +659,7 @@ TEST_F(GivenUpHistoryAndASleeper, AUnitThatMissedTheOrderAndTookGivenUpCommandsR
     mesh.heal();
     mesh.run_for(2min);
     EXPECT_EQ(demand_progress(mesh, sound, 90s, {}), std::nullopt);
-    EXPECT_THAT(mesh.status(sleeper).alarms, testing::Contains(describe(Alarm::views_conflict)));
+    EXPECT_THAT(mesh.status(sleeper).alarms, ElementsAre(HasSubstr("lacks this unit's entries")));
     EXPECT_EQ(mesh.status(sleeper).tip, tip);
 }
 
@@ -649,18 +677,21 @@ TEST_F(GoOnStory, AUnitThatRestartsInAPausedMeshGetsTheCommandsThatItMissed) {
     EXPECT_EQ(mesh.status(sleeper).delivered, mesh.status(voters[0]).delivered);
 }
 
-TEST_F(GoOnStory, NotByAnotherKeysOrderOrOneForAnotherView) {
+TEST_F(GoOnStory, TheMeshDoesNotGoOnByAnotherKeysOrderOrOneForAnotherView) {
     const std::vector<NodeId> gone = destroy(7);
     const std::uint32_t name = mesh.status(node(1)).view_name;
     const SigningKey key = authority_of(scenario).signing_key();
     const auto post = [&](const SigningKey& signer, ViewNumber number, std::uint32_t view_name) {
-        const Bytes order = sign_admin_record(signer, GoOnRecord{number, view_name, 1, gone, node(1)});
+        const Bytes order = sign_admin_record(signer, GoOnRecord{number, view_name, 1, gone});
         mesh.host(node(1)).hear_notice({{Topic::go_on, no_node, view}, 1, order});
     };
     post(SigningKey{1}, view, name);
     post(key, view - 1, name);
     post(key, view, name + 1);
     EXPECT_TRUE(stands_still());
+    EXPECT_EQ(mesh.status(node(1)).go_on_serial, 0U);
+    const Bytes forged = sign_admin_record(SigningKey{1}, office.sign_history(node(1), 24));
+    mesh.call(node(1), [&](Node& first, Instant now) { EXPECT_TRUE(first.carry_orders(now, {&forged, 1})); });
     go_on(node(1), gone);
     expect_whole_again();
 }
@@ -687,7 +718,7 @@ TEST(GoOnLateStarter, NoViewRestsOnAVoterThatWillNeverConfirm) {
     mesh.run_for(90s);
     ASSERT_EQ(mesh.status(node(1)).view, view);
     EXPECT_THAT(mesh.status(node(1)).voters_missing, testing::UnorderedElementsAre(node(2), node(3)));
-    office.order_to_go_on(node(1), {node(2), node(3)});
+    ASSERT_TRUE(office.go_on(node(1), {node(2), node(3)}));
     const Mesh::Label command = mesh.submit(node(1), "close");
     EXPECT_TRUE(mesh.run_until([&] { return mesh.submitted().at(command).accepted_at.has_value(); }, 90s));
 }
@@ -737,7 +768,7 @@ TEST(GoOnFounding, WithFiveOfManyFounders) {
     };
     warm_up(mesh);
     ASSERT_EQ(mesh.status(node(1)).view, 0);
-    office.order_to_go_on(node(1), gone);
+    ASSERT_TRUE(office.go_on(node(1), gone, 16));
     EXPECT_TRUE(makes_progress(mesh, 60s));
 }
 

@@ -1,6 +1,7 @@
 // Plots on which the fault search once failed. They are kept as files, since a seed's plot changes with the
 // search.
 #include "sim/stories.h"
+#include "source_folder.h"
 
 namespace emberline {
 namespace {

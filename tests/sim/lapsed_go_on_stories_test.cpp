@@ -1,7 +1,6 @@
 // An order to go on that is needless, or whose stand-in fails, leaves the sound mesh working.
 #include "sim/simulated_register.h"
 #include "sim/stories.h"
-#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -26,9 +25,12 @@ struct Story {
         EXPECT_TRUE(accepts(30s));
         office.order_to_go_on(stand_in, before.voters);
     }
-    bool goes_on_within(Duration limit) {
-        return mesh.run_until([&] { return mesh.status(stand_in).view > before.view; }, limit);
+    // Only that relay answers its census, unless the order abandons the rest.
+    bool goes_on(std::size_t answering = 1) {
+        mesh.run_for(20s);
+        return office.begin(office.sign_history(stand_in, answering));
     }
+    bool has_gone_on(NodeId unit) { return mesh.status(unit).history.own.name != 0; }
 
     Scenario scenario = field(yard_of(12), 1);
     Mesh mesh{scenario};
@@ -45,25 +47,18 @@ TEST(LapsedGoOnStory, TheMeshResumesWheneverItHearsOfANeedlessOrder) {
         story.mesh.heal();
         story.mesh.run_for(20s);
         story.mesh.crash(story.stand_in);
-        // A stand-in that has heard the whole log in time takes the mesh with it.
-        if (story.mesh.status(node(1)).view < go_on_view_step) {
-            EXPECT_TRUE(story.accepts(3min)) << to_seconds(cut);
-        }
+        EXPECT_TRUE(story.accepts(3min)) << to_seconds(cut);
     }
 }
 
 TEST(LapsedGoOnStory, VotersThatReturnResumeWheneverTheStandInFailedBeforeItMoved) {
-    for (Duration life = 4s;; life += 4s) {
+    for (Duration life = 4s; life <= 64s; life += 12s) {
         Story story;
         std::set<NodeId> away(story.before.voters.begin(), story.before.voters.end());
         away.insert(node(1));
         std::ranges::for_each(away, [&](NodeId unit) { story.mesh.crash(unit); });
         story.office.order_to_go_on(story.stand_in, story.before.voters);
-        if (story.goes_on_within(life)) {
-            EXPECT_GT(life, 30s);
-            return;
-        }
-        ASSERT_LT(life, 2min);
+        story.mesh.run_for(life);
         story.mesh.crash(story.stand_in);
         story.mesh.run_for(20s);
         std::ranges::for_each(away, [&](NodeId unit) { story.mesh.boot(unit); });
@@ -76,7 +71,7 @@ TEST(LapsedGoOnStory, NodesCatchUpBesideARelayThatHasGoneOnAlone) {
     Story story;
     Mesh& mesh = story.mesh;
     story.order_at_cut_off_relay();
-    ASSERT_TRUE(story.goes_on_within(2min));
+    ASSERT_TRUE(story.goes_on());
     mesh.heal();
     mesh.run_for(40s);
     std::vector<NodeId> away = story.before.voters;
@@ -93,22 +88,30 @@ TEST(LapsedGoOnStory, NodesCatchUpBesideARelayThatHasGoneOnAlone) {
     }
 }
 
-TEST(OpenBug, TheOrderResumesIfAStandInDiesJustAfterItHasGoneOn) {
-    Story story;
-    Mesh& mesh = story.mesh;
-    ASSERT_EQ(std::ranges::count(story.before.voters, node(1)), 0);
-    std::ranges::for_each(story.before.voters, [&](NodeId unit) { mesh.crash(unit); });
-    story.office.order_to_go_on(story.stand_in, story.before.voters);
-    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(node(1)).view > story.before.view; }, 2min));
-    mesh.crash(story.stand_in);
-    expect_open_bug([&] { EXPECT_TRUE(story.accepts(3min)); });
+TEST(LapsedGoOnStory, ASecondOrderResumesTheMeshWheneverTheFirstNodeDies) {
+    for (const Duration life : {0ms, 2000ms, 5000ms, 6000ms, 7000ms, 8000ms, 10000ms, 13000ms}) {
+        SCOPED_TRACE(to_seconds(life));
+        Story story;
+        Mesh& mesh = story.mesh;
+        ASSERT_EQ(std::ranges::count(story.before.voters, node(1)), 0);
+        ASSERT_TRUE(story.accepts(30s));
+        mesh.run_for(5s);
+        std::ranges::for_each(story.before.voters, [&](NodeId unit) { mesh.crash(unit); });
+        ASSERT_TRUE(story.office.go_on(story.stand_in, story.before.voters, 12));
+        mesh.run_for(life);
+        mesh.crash(story.stand_in);
+        if (!story.accepts(1min)) {
+            ASSERT_TRUE(story.office.go_on(node(1), mesh.status(node(1)).voters, 12));
+        }
+        EXPECT_TRUE(makes_progress(mesh, 1min));
+    }
 }
 
 void swap_console_beside_lone_relay(Duration swap_time, bool cuts_power) {
     Story story;
     Mesh& mesh = story.mesh;
     story.order_at_cut_off_relay();
-    ASSERT_TRUE(story.goes_on_within(2min));
+    ASSERT_TRUE(story.goes_on());
     mesh.heal();
     mesh.run_for(2min);
     const std::vector<NodeId> off = cuts_power ? mesh.nodes() : nodes(1, 1);
@@ -116,8 +119,8 @@ void swap_console_beside_lone_relay(Duration swap_time, bool cuts_power) {
     mesh.act(ActionKind::wipe_disk, node(1));
     mesh.run_for(swap_time);
     std::ranges::for_each(off, [&](NodeId unit) { mesh.boot(unit); });
-    mesh.host(story.stand_in).expect_other_history(mesh.status(story.stand_in).view);
-    ASSERT_FALSE(mesh.run_until([&] { return mesh.status(node(1)).view >= go_on_view_step; }, 2min));
+    mesh.host(story.stand_in).expect_other_history(mesh.status(story.stand_in).history.own.name);
+    ASSERT_FALSE(mesh.run_until([&] { return story.has_gone_on(node(1)); }, 2min));
     EXPECT_TRUE(story.accepts(30s));
     EXPECT_TRUE(mesh.run_until([&] { return mesh.delivered_count(story.before.voters.back()) == 2; }, 30s));
 }
@@ -126,28 +129,31 @@ TEST(LapsedGoOnStory, AnEmptiedConsoleJoinsTheWorkingMeshBesideARelayThatHasGone
     swap_console_beside_lone_relay(0s, false);
 }
 
-TEST(LapsedGoOnStory, SoItDoesAfterTheMeshHasLongHadNoConsole) {
+TEST(LapsedGoOnStory, AnEmptiedConsoleJoinsTheMeshBesideThatRelayAfterLongWithoutAConsole) {
     swap_console_beside_lone_relay(15min, false);
 }
 
-TEST(LapsedGoOnStory, SoItDoesAfterAPowerCut) {
+TEST(LapsedGoOnStory, AnEmptiedConsoleJoinsTheMeshBesideThatRelayAfterAPowerCut) {
     swap_console_beside_lone_relay(15min, true);
 }
 
-TEST(LapsedGoOnStory, NorDoesItJoinThatRelayIfTheTwoWereHalfOfTheVoters) {
+TEST(LapsedGoOnStory, ASwappedConsoleDoesNotJoinThatRelayThoughTheTwoWereHalfOfTheVoters) {
     const Scenario scenario = field(yard_of(4), 1);
     Mesh mesh{scenario, {.spares = {{node(1), {}}}}};
     SimulatedRegister office{scenario, mesh};
-    const auto has_gone_on = [&](NodeId unit) { return mesh.status(unit).view >= go_on_view_step; };
+    const auto has_gone_on = [&](NodeId unit) { return mesh.status(unit).history.own.name != 0; };
     warm_up(mesh);
     mesh.cut(FaultKind::partition, {node(4)});
+    Agreement of_relay = mesh.host(node(4)).agreement();
     mesh.submit(node(1), "open");
     ASSERT_TRUE(mesh.run_until([&] { return mesh.delivered_count(node(2)) > 0; }, 1min));
-    office.order_to_go_on(node(4), nodes(1, 3));
-    ASSERT_TRUE(mesh.run_until([&] { return has_gone_on(node(4)); }, 2min));
+    // It delivers a record that the mesh lacks, so it stays halted.
+    mesh.host(node(4)).answer_to(of_relay);
+    office.relabel({{node(2), "gate"}});
+    ASSERT_TRUE(office.go_on(node(4), nodes(1, 3), 1));
     mesh.heal();
     mesh.run_for(2min);
-    ASSERT_THAT(mesh.status(node(4)).alarms, testing::Contains(testing::HasSubstr("split")));
+    ASSERT_TRUE(mesh.status(node(4)).halted);
     mesh.host(spare_node(0)).install(office.enrol(node(1), Role::console));
     mesh.boot(spare_node(0));
     EXPECT_FALSE(mesh.run_until([&] { return has_gone_on(spare_node(0)); }, 2min)) << to_seconds(mesh.now());
@@ -158,10 +164,10 @@ class LostSide : public testing::Test, protected Story {
 protected:
     void SetUp() override {
         order_at_cut_off_relay();
-        ASSERT_TRUE(goes_on_within(2min));
+        ASSERT_TRUE(goes_on(12));
         mesh.heal();
         mesh.run_for(2min);
-        ASSERT_THAT(mesh.status(stand_in).alarms, testing::Contains(testing::HasSubstr("split")));
+        ASSERT_TRUE(mesh.status(node(1)).halted);
         for (const NodeId unit : mesh.nodes()) {
             mesh.host(unit).answer_to(kept);
             if (unit != stand_in) {
@@ -181,15 +187,15 @@ TEST_F(LostSide, JoinsAtOnceWhenItIsEmptied) {
     EXPECT_TRUE(accepts(30s));
 }
 
-TEST_F(LostSide, SoItDoesIfTheSurvivorHasRestarted) {
+TEST_F(LostSide, JoinsAtOnceWhenItIsEmptiedThoughTheSurvivorHasRestarted) {
     mesh.crash(stand_in);
     std::ranges::for_each(mesh.nodes(), [&](NodeId unit) { mesh.boot(unit); });
     EXPECT_TRUE(accepts(30s));
 }
 
-TEST_F(LostSide, OpenBugItsConsoleDoesThoughItsVotersAreNotHeard) {
+TEST_F(LostSide, TheLostSidesEmptiedConsoleJoinsAtOnceThoughItsVotersAreNotHeard) {
     mesh.boot(node(1));
-    expect_open_bug([&] { EXPECT_TRUE(accepts(30s)); });
+    EXPECT_TRUE(accepts(30s));
 }
 
 }  // namespace

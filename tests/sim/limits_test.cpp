@@ -4,6 +4,8 @@
 
 #include <cmath>
 
+#include "source_folder.h"
+
 namespace emberline {
 namespace {
 
@@ -43,6 +45,18 @@ TEST(Limits, AMissMayBeThatSomethingNeverHappens) {
     const Limit limit{.value = 5, .miss = Spread{HUGE_VAL, HUGE_VAL}};
     EXPECT_FALSE(limit.objection_to({6, HUGE_VAL, HUGE_VAL}));
     EXPECT_TRUE(limit.objection_to({5, 5, 5}));
+}
+
+TEST(Limits, EveryStoryWithAMissHasOneThatCanGrow) {
+    for (const auto& [name, story] : read_limits(EMBERLINE_SOURCE_DIR "/tests/sim/limits.toml")) {
+        bool has_miss = false;
+        bool can_grow = false;
+        for (const auto& [row, limit] : story.figures) {
+            has_miss = has_miss || limit.miss;
+            can_grow = can_grow || (limit.miss && std::isfinite(limit.miss->worst));
+        }
+        EXPECT_EQ(can_grow, has_miss) << name;
+    }
 }
 
 TEST(Limits, EveryStoryOfTheTableExists) {

@@ -37,7 +37,7 @@ SEEDED_STORY(LostReportStory, AReportThatIsMadeDuringACutReachesTheConsoleSoonAf
     figure("reported_s", story.seconds_from_the_heal_to_the_report());
 }
 
-SEEDED_STORY(LostReportStory, SoDoesOneThatTheConsoleHasLongAskedForInVain) {
+SEEDED_STORY(LostReportStory, AReportThatTheConsoleHasLongAskedForInVainReachesItSoonAfterTheHeal) {
     LostReport story;
     story.mesh.run_for(9min);
     figure("reported_s", story.seconds_from_the_heal_to_the_report());

@@ -43,7 +43,7 @@ TEST(NewMeshStory, TheOrderResumesInAMinuteAfterAPowerCutBeforeTheWidthIsMeasure
     EXPECT_LT(resume_time_after_early_cut(line_of(40)), 60);
 }
 
-TEST(NewMeshStory, AndInHalfAMinuteOnAFieldOfTheUsualWidth) {
+TEST(NewMeshStory, TheOrderResumesInHalfAMinuteAfterAnEarlyPowerCutOnAFieldOfTheUsualWidth) {
     EXPECT_LT(resume_time_after_early_cut(grid_of(100)), 30);
 }
 
@@ -55,13 +55,13 @@ TEST(NewMeshStory, VotersThatRestartInTheWaitForConsolesCostOnlyOneMoreWait) {
         std::vector<NodeId> voters = mesh.status(node(1)).voters;
         std::erase_if(voters, [](NodeId voter) { return voter <= node(2); });
         ASSERT_EQ(voters.size(), voters_max);
-        mesh.crash(voters.back());  // while one is sought, the width stays unmeasured
-        mesh.crash(node(2));        // and a silent console may be any distance away
+        mesh.crash(voters.back());
+        mesh.crash(node(2));
         cut_power(mesh, mesh.running());
-        mesh.run_for(50s);
+        mesh.run_for(15s);
         voters.resize(4);
         cut_power(mesh, voters);
-        EXPECT_LT(resume_time(mesh), 150) << "one wait takes 134 s; seed " << seed;
+        EXPECT_LT(resume_time(mesh), 41) << "one wait takes 25 s; seed " << seed;
     }
 }
 

@@ -22,11 +22,17 @@ Scenario wide_field(std::size_t size) {
     return scenario;
 }
 
+// Where the p99 lies beyond the run's end, the share still shows how far the mesh has come.
+void measure_everywhere(const RunReport& report) {
+    figure("everywhere_p99_s", report.everywhere.p99);
+    figure("everywhere_share",
+           static_cast<double>(report.counts.everywhere) / static_cast<double>(report.counts.submitted));
+}
+
 // A mesh that carries the load has each command everywhere within seconds.
 void measure_peak(Scenario scenario, Duration peak) {
     add_load(scenario, nodes(1, 12), peak_per_second, 0s, peak);
-    const RunReport report = play_safely(scenario, peak + 10s);
-    figure("everywhere_p99_s", report.everywhere.p99);
+    measure_everywhere(play_safely(scenario, peak + 10s));
 }
 
 void measure_catch_up(const Scenario& scenario, TrueTime end) {
@@ -74,8 +80,7 @@ SEEDED_STORY(OpenBug, ARelayWithOnlyWeakLinksKeepsUp) {
         link.loss = link.to == node(50) ? 0.95 : link.loss;
     }
     add_load(scenario, nodes(1, 12), 10, 0s, 60s);
-    const RunReport report = play_safely(scenario, 90s);
-    figure("everywhere_p99_s", report.everywhere.p99);
+    measure_everywhere(play_safely(scenario, 90s));
 }
 
 SEEDED_STORY(OpenBug, ARegionCatchesUpInFiveSecondsAfterALongCut) {
@@ -111,9 +116,12 @@ SEEDED_STORY(OpenBug, AFieldFifteenHopsLongCatchesUpInFiveSecondsAfterPowerCuts)
     for (TrueTime at = 10s; at < 150s; at += 35s) {
         add_fault(scenario, FaultKind::crash, nodes(1, 48), at, at + 5s);
     }
-    const std::vector<Resume> resumes = play_safely(scenario, 180s).resumes;
-    ASSERT_FALSE(resumes.empty());
-    figure("resumed_s", std::ranges::max(resumes, {}, &Resume::took).took);
+    const RunReport report = play_safely(scenario, 180s);
+    ASSERT_FALSE(report.resumes.empty());
+    figure("resumed_s", std::ranges::max(report.resumes, {}, &Resume::took).took);
+    // A resumption that is not over by the next cut takes 35 s more, so only this figure moves smoothly.
+    figure("delivered_share", static_cast<double>(report.deliveries) /
+                                  static_cast<double>(report.nodes * report.counts.submitted));
 }
 
 TEST(OpenBug, AnEmptiedUnitDeliversWhatItHasFetchedWhileTheOrderStands) {

@@ -72,7 +72,7 @@ SEEDED_STORY(OpenBug, TheOrderResumesInFiveSecondsAfterAPowerCut) {
     figure("without_a_console_s", wait_after_a_power_cut({node(2)}));
 }
 
-SEEDED_STORY(OpenBug, ItTakesNoLongerIfNoConsoleReturns) {
+SEEDED_STORY(OpenBug, APowerCutTakesNoLongerIfNoConsoleReturns) {
     const double usual = wait_after_a_power_cut({node(2)});
     const double with_none = wait_after_a_power_cut({node(1), node(2)});
     figure("added_s", with_none - usual);

@@ -162,7 +162,7 @@ TEST_F(ReceiptsAtThePresent, AConsoleHearsTheOutcomeOfAnEarlierCommand) {
     EXPECT_EQ(receipt(), ReceiptState::done);
 }
 
-TEST_F(ReceiptsAtThePresent, AlsoIfItIsReportedAtTheMomentOfThatStart) {
+TEST_F(ReceiptsAtThePresent, AConsoleHearsAnOutcomeThatIsReportedAtTheMomentOfItsStart) {
     grow_log(1500);
     return_at_the_present();
     report_done();
@@ -170,7 +170,7 @@ TEST_F(ReceiptsAtThePresent, AlsoIfItIsReportedAtTheMomentOfThatStart) {
     EXPECT_EQ(receipt(), ReceiptState::done);
 }
 
-TEST_F(ReceiptsAtThePresent, AlsoIfTheTargetsSheetEndsWithAnEntryThatTheConsoleNeverHad) {
+TEST_F(ReceiptsAtThePresent, AConsoleHearsAnOutcomeThoughTheTargetsSheetEndsWithAnEntryThatItNeverHad) {
     grow_log(1400);
     mesh.submit(node(1), {.payload = {2}, .targets = {gate}});
     mesh.run_for(20s);

@@ -1,7 +1,6 @@
 // A node cannot tell an old disk from its own, nor a restart from a power cut. Until it has proof of the
 // present, it must claim neither a whole log nor an age.
 #include "sim/stories.h"
-#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -371,7 +370,7 @@ TEST(AgeStory, ACommandThatWaitedThroughALeapIsOlderThanAUnitInstalledMeanwhile)
     }
 }
 
-TEST(AgeStory, AlsoIfTimeLeapsAsTheFieldBoots) {
+TEST(AgeStory, ACommandThatWaitedIsOlderThanANewUnitIfTimeLeapsAsTheFieldBoots) {
     Mesh mesh{field(yard_of(16), 2)};
     const NodeId gate = swap_a_gate_between_two_waiting_commands(mesh);
     std::vector<NodeId> others = mesh.nodes();
@@ -393,7 +392,7 @@ TEST(AgeStory, AlsoIfTimeLeapsAsTheFieldBoots) {
     EXPECT_FALSE(freshness_at(mesh, gate, 3).before_installation);
 }
 
-TEST(AgeStory, AlsoIfTheUnitIsCutOffUntilItsOwnTimeHasPassedTheStamp) {
+TEST(AgeStory, ACommandThatWaitedIsOlderThanANewUnitThatIsCutOffUntilItsTimeHasPassedTheStamp) {
     Mesh mesh{field(yard_of(16), 2)};
     const NodeId gate = swap_a_gate_between_two_waiting_commands(mesh);
     mesh.heal();
@@ -405,8 +404,7 @@ TEST(AgeStory, AlsoIfTheUnitIsCutOffUntilItsOwnTimeHasPassedTheStamp) {
     EXPECT_FALSE(freshness_at(mesh, gate, 2).before_installation);
 }
 
-// A folder is dated late by the most that a stamp can lead unannounced.
-TEST(AgeStory, OpenBugACommandOfAFoldersFirstSecondsIsNotOlderThanIt) {
+TEST(AgeStory, ACommandOfAFoldersFirstSecondsIsNotOlderThanIt) {
     Mesh mesh{field(yard_of(12), 2)};
     warm_up(mesh);
     const NodeId gate = non_voters(mesh).back();
@@ -419,7 +417,7 @@ TEST(AgeStory, OpenBugACommandOfAFoldersFirstSecondsIsNotOlderThanIt) {
     ASSERT_TRUE(mesh.run_until([&] { return mesh.status(gate).installed.has_value(); }, 1min));
     const Freshness freshness = freshness_at(mesh, gate, 1);
     EXPECT_FALSE(freshness.is_surely_before_installation);
-    expect_open_bug([&] { EXPECT_FALSE(freshness.before_installation); });
+    EXPECT_FALSE(freshness.before_installation);
 }
 
 struct BreakPlot {
@@ -474,13 +472,13 @@ void leap_to_a_disks_time(Mesh& mesh) {
     ASSERT_GT(mesh.status(node(16)).mesh_time, before + 3min / stamp_tick);
 }
 
-TEST(AgeStory, NorDoesALeapToThatDisksTimeExpireWhatWasInOrderAlready) {
+TEST(AgeStory, ALeapToOneDisksTimeExpiresNothingThatWasInOrderAlready) {
     Mesh mesh{field(yard_of(16), 3)};
     leap_to_a_disks_time(mesh);
     EXPECT_FALSE(a_day_may_have_passed(mesh, node(16), 1));
 }
 
-TEST(AgeStory, NorAtANodeThatRestartsAfterThatLeap) {
+TEST(AgeStory, ALeapToOneDisksTimeExpiresNothingAtANodeThatRestartsAfterIt) {
     Mesh mesh{field(yard_of(16), 3)};
     leap_to_a_disks_time(mesh);
     mesh.crash(node(16));
@@ -490,7 +488,7 @@ TEST(AgeStory, NorAtANodeThatRestartsAfterThatLeap) {
     EXPECT_FALSE(a_day_may_have_passed(mesh, node(16), 1));
 }
 
-TEST(AgeStory, NorOnceEveryNodeHasRestartedInTurn) {
+TEST(AgeStory, ALeapToOneDisksTimeExpiresNothingOnceEveryNodeHasRestartedInTurn) {
     Mesh mesh{field(yard_of(16), 3)};
     leap_to_a_disks_time(mesh);
     for (const NodeId id : mesh.running()) {
@@ -511,7 +509,7 @@ void just_pass_a_break_on_one_disk(Mesh& mesh) {
     mesh.run_for(3s);
 }
 
-TEST(AgeStory, NorDoesABreakThatTheFieldHasOnlyJustPassed) {
+TEST(AgeStory, ABreakThatTheFieldHasOnlyJustPassedExpiresNothing) {
     Mesh mesh{field(yard_of(16), 3)};
     just_pass_a_break_on_one_disk(mesh);
     const LogIndex live = mesh.status(node(16)).delivered;
@@ -548,7 +546,7 @@ TEST(RestartStory, ARelayCatchesUpAfterALeapThatOnlyOneDiskKnewOf) {
     expect_a_relay_to_catch_up_after_the_disk_returns(mesh);
 }
 
-TEST(RestartStory, AlsoIfTheFieldPassedThatLeapMinutesAgo) {
+TEST(RestartStory, ARelayCatchesUpIfTheFieldPassedOneDisksLeapMinutesAgo) {
     Mesh mesh{field(yard_of(16), 3)};
     leave_a_break_on_one_disk(mesh);
     expect_a_relay_to_catch_up_after_the_disk_returns(mesh);
@@ -654,15 +652,15 @@ TEST(RestartStory, ACommitPointFromADiskProvesNothingToANodeWhoseTimeLags) {
     EXPECT_FALSE(catches_up_on_a_lagging_time(40s, false, Memory::none, Lag::of_seconds));
 }
 
-TEST(RestartStory, NorDoesItIfTheDiskComesAtTheWorstMoment) {
+TEST(RestartStory, ACommitPointFromADiskProvesNothingAtTheWorstMoment) {
     EXPECT_FALSE(catches_up_on_a_lagging_time(20s));
 }
 
-TEST(RestartStory, NorAtTheWorstMomentIfThatDiskKnowsNothingOfTheLeap) {
+TEST(RestartStory, ACommitPointFromADiskThatKnowsNothingOfTheLeapProvesNothingAtTheWorstMoment) {
     EXPECT_FALSE(catches_up_on_a_lagging_time(20s, false, Memory::none));
 }
 
-TEST(RestartStory, NorIfTheLagIsSoShortThatTheCutDoesNotShowYet) {
+TEST(RestartStory, ACommitPointFromADiskProvesNothingIfTheLagIsSoShortThatTheCutDoesNotShowYet) {
     EXPECT_FALSE(catches_up_on_a_lagging_time(20s, false, Memory::none, Lag::of_seconds));
 }
 
@@ -679,7 +677,7 @@ TEST(RestartStory, ANodeWhoseTimeLagsGivesNoAgeToACommandFromADisk) {
 }
 
 // It is the same to a node that loses every hello which tells of the leap.
-TEST(RestartStory, NorDoesItIfThatDiskKnowsNothingOfTheLeap) {
+TEST(RestartStory, ALaggingNodeGivesNoAgeToACommandFromADiskThatKnowsNothingOfTheLeap) {
     EXPECT_NO_THROW(catches_up_on_a_lagging_time(2min, true, Memory::none));
 }
 
@@ -714,14 +712,14 @@ Freshness freshness_beyond_a_disks_hellos(Lag lag) {
     return freshness_at(mesh, gate, 1);
 }
 
-TEST(RestartStory, NorDoesANodeThatCannotHearThatDisk) {
+TEST(RestartStory, ALaggingNodeGivesNoAgeToACommandFromADiskThatItCannotHear) {
     const Freshness freshness = freshness_beyond_a_disks_hellos(Lag::of_minutes);
     EXPECT_EQ(freshness.age, std::nullopt);
     EXPECT_EQ(freshness.age_max, std::nullopt);
 }
 
 // To the gate, that is an idle mesh that has just been given a command.
-TEST(RestartStory, NorIfItsOwnOrderHasStoodForLessThanTwoPulses) {
+TEST(RestartStory, ALaggingNodeGivesNoAgeIfItsOwnOrderHasStoodForLessThanTwoPulses) {
     EXPECT_NO_THROW(freshness_beyond_a_disks_hellos(Lag::of_seconds));
 }
 
@@ -770,7 +768,7 @@ TEST(RestartStory, ARelayThatMissedALeapHidesNoLaterPowerCutWhenItReturns) {
     EXPECT_GE(since_stamp_after_a_relay_that_missed_a_leap_returns(Leap::in_a_running_field), 270s);
 }
 
-TEST(RestartStory, NorIfThatLeapCameAsTheFieldBooted) {
+TEST(RestartStory, ARelayThatMissedALeapAsTheFieldBootedHidesNoLaterPowerCut) {
     const Duration least = since_stamp_after_a_relay_that_missed_a_leap_returns(Leap::as_the_field_boots);
     EXPECT_GE(least, 270s);
 }

@@ -77,7 +77,7 @@ TEST_F(RestoredVoters, ADrillOfManyPowerCutsDoesNotStopTheMesh) {
     EXPECT_TRUE(makes_progress(mesh));
 }
 
-TEST_F(RestoredVoters, OpenBugTheyRejoinAViewOfTheSameNumber) {
+TEST_F(RestoredVoters, OpenBugRelaysRejoinAViewOfTheSameNumber) {
     hold_drill(1);
     resume_in(lost_view);
     ASSERT_EQ(mesh.status(console).view, lost_view);

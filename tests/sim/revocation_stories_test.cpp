@@ -49,7 +49,7 @@ public:
     }
 
     void replace(NodeId unit, NodeId place, Role role) {
-        office.sign({.replaced = {unit}, .added = {{unit, role}}});
+        office.sign({.revoked = {unit}, .added = {{unit, role}}});
         mesh.host(place).install(office.bundle_for(unit));
         mesh.act(ActionKind::wipe_disk, place);
         mesh.boot(place);
@@ -208,19 +208,18 @@ TEST(RevocationStory, AnotherMeshThatWasOrderedToGoOnRaisesNoAlarmAndMovesNoEmpt
     ASSERT_TRUE(story.office.hand_to(node(1)));
     ASSERT_TRUE(story.all_follow(nodes(1, 6), 40s));
     std::size_t calls = 0;
-    const MeshId own = mesh.host(node(1)).config().mesh;
+    const MeshKey own = call_key(mesh.host(node(1)).config());
     mesh.on_air = [&](const AirRecord& air) { calls += read_history_call(own, air.frame) ? 1 : 0; };
     const auto run_beside_it = [&](NodeId watched) {
-        constexpr ViewNumber view = go_on_view_step + 2;
+        const Origin origin{.node = node(9), .boot = BootId{1}, .view = 2, .history = 7};
         for (int turn = 0; turn < 90; ++turn) {
             mesh.transmit(spare_node(0),
-                          turn % 2 == 0 ? FrameCipher{MeshKey{7}}.seal({node(9), BootId{1}, 0, view},
-                                                                       LabelForm::full, Bytes(4))
-                                        : write_history_call(MeshId{7}, {.node = node(9), .view = view}));
+                          turn % 2 == 0 ? FrameCipher{MeshKey{7}}.seal(origin, LabelForm::full, Bytes(4))
+                                        : write_history_call(MeshKey{7}, {.question = {{.challenge = 1}}}));
             mesh.run_for(2s);
             ASSERT_EQ(story.key_of(watched), 1);
             ASSERT_THAT(mesh.status(watched).alarms, Not(Contains(HasSubstr("history"))));
-            ASSERT_THAT(mesh.status(watched).alarms, Not(Contains(HasSubstr("split"))));
+            ASSERT_THAT(mesh.status(watched).alarms, Not(Contains(HasSubstr("Halted"))));
         }
     };
     run_beside_it(node(1));
@@ -470,12 +469,16 @@ TEST(RevocationStory, AnAddedConsolesOrderGoesBeforeEvenAnUrgentCommandOfAnEarli
 }
 
 // Were the key to change first, one disk would be left with the commands that node 2 has missed.
-TEST(RevocationStory, TheKeyWaitsUntilTheVotersThatRemainHaveTheLog) {
+DRAWN_STORY(RevocationStory, TheKeyWaitsUntilTheVotersThatRemainHaveTheLog) {
     Story story{field(yard_of(3), 1)};
     Mesh& mesh = story.mesh;
     story.office.sign({.revoked = {node(3)}});
     ASSERT_TRUE(story.office.hand_to(node(1)));
-    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(node(1)).voters.size() == 2; }, 40s));
+    // The other voter follows within a few slots, which run_until() would step over.
+    for (const TrueTime end = mesh.now() + 40s; mesh.status(node(1)).voters.size() != 2; mesh.run_for(1ms)) {
+        ASSERT_LT(mesh.now(), end);
+    }
+    need_scene(mesh.status(node(2)).view < mesh.status(node(1)).view, "the other voter lacks the new view");
     mesh.crash(node(2));
     mesh.run_for(40s);
     ASSERT_THAT(mesh.status(node(1)).voters, Not(Contains(node(3))));

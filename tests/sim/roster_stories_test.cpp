@@ -77,7 +77,7 @@ TEST_F(RosterStory, AUnitIsAddedWithNoBundleForAnyOther) {
     });
 }
 
-TEST_F(RosterStory, SoIsAConsole) {
+TEST_F(RosterStory, AConsoleIsAddedWithNoBundleForAnyOther) {
     relabel({{gate, "spare", {"north"}}});
     swap(node(3));
     boot_spare_as(node(50), Role::console, UnitLabel{node(50)});
@@ -183,7 +183,7 @@ TEST_F(RosterStory, ANodeThatStartsLateLearnsItsZonesInSeconds) {
     EXPECT_THAT(binding(gate), ElementsAre(4));
 }
 
-TEST_F(RosterStory, AndHandsOverNothingToAZoneWhileItMayLackARecord) {
+TEST_F(RosterStory, ALateStarterHandsOverNothingToAZoneWhileItMayLackARecord) {
     relabel({{gate, "spare", {"north"}}});
     start_late(gate);
     mesh.run_for(15s);
@@ -259,9 +259,7 @@ TEST_F(GivenUpRoster, AnOrderToGoOnGivesUpRecordsAndTheUnitEnrolsAgain) {
     std::ranges::for_each(apart, [&](NodeId one) { mesh.crash(one); });
     mesh.heal();
     mesh.host(console).agreement().give_up_after(1);
-    const ViewNumber view = mesh.status(console).view;
-    office.order_to_go_on(console, lost);
-    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(console).view > view; }, 60s));
+    ASSERT_TRUE(SimulatedRegister(scenario, mesh).go_on(console, lost));
     mesh.run_for(30s);
 
     restart_empty(unit);

@@ -1,4 +1,5 @@
 // Voters of a small mesh are replaced and left on, until a change of key silences them.
+#include "scenario/streams.h"
 #include "sim/simulated_register.h"
 #include "sim/stories.h"
 #include "support/open_bug.h"
@@ -62,7 +63,33 @@ TEST_P(SeatHandover, TheNewUnitsGetTheSeatsAndKeepThem) {
     EXPECT_TRUE(mesh.run_until([&] { return mesh.submitted().at(close).accepted_at.has_value(); }, 30s));
 }
 
-TEST_P(SeatHandover, SoTheyDoIfTheyFirstStartAfterAPowerCut) {
+bool two_seats_of_four_pass_within_two_minutes(std::uint64_t seed) {
+    Scenario scenario = field(yard_of(4), 1);
+    scenario.seed = seed;
+    Mesh mesh{scenario, {.spares = {{node(4), yard_of(4).back()}, {node(3), yard_of(4).back()}}}};
+    SimulatedRegister office{scenario, mesh};
+    warm_up(mesh);
+    for (const std::size_t swap : {0, 1}) {
+        mesh.host(spare_node(swap)).install(office.enrol(node(4 - swap), Role::relay));
+        mesh.boot(spare_node(swap));
+    }
+    mesh.run_for(120s);
+    const ViewNumber view = mesh.status(console).view;
+    mesh.run_for(200s);
+    return mesh.status(console).view == view;
+}
+
+// The old units can keep their seats view after view. About one mesh in 50 shows it, and any change on the
+// air makes that another one.
+TEST(OpenBug, TwoSeatsOfFourAlwaysPassWithinTwoMinutes) {
+    expect_open_bug([] {
+        for (std::uint64_t seed = 1; seed <= 600; ++seed) {
+            ASSERT_TRUE(two_seats_of_four_pass_within_two_minutes(seed)) << seed;
+        }
+    });
+}
+
+TEST_P(SeatHandover, TheNewUnitsGetTheSeatsIfTheyFirstStartAfterAPowerCut) {
     warm_up(mesh);
     std::ranges::for_each(mesh.nodes(), [&](NodeId unit) { mesh.crash(unit); });
     std::ranges::for_each(mesh.nodes(), [&](NodeId unit) { mesh.boot(unit); });
@@ -148,7 +175,7 @@ INSTANTIATE_TEST_SUITE_P(Yards, SeatDuringRefill,
 
 using SeatOfTwo = SeatHandover;
 
-TEST_P(SeatOfTwo, OpenBugItPassesToo) {
+TEST_P(SeatOfTwo, OpenBugTheSeatPassesToAReplacement) {
     warm_up(mesh);
     replace(0);
     mesh.run_for(300s);

@@ -184,6 +184,22 @@ TEST(SeatStory, AChangeOfKeyWaitsForNoSeatWhoseVoterIsAway) {
     }
 }
 
+// A voter answers no roll call while it remembers a twin, and only its answer lets the others' seats go.
+TEST(SeatStory, OpenBugTheKeyChangesAtOnceThoughTheLastVoterHasJustHadATwin) {
+    const Scenario scenario = field(yard_of(3), 1);
+    Mesh mesh{scenario, {.spares = {{node(1), {}}}}};
+    SimulatedRegister office{scenario, mesh};
+    warm_up(mesh);
+    mesh.boot_twin(spare_node(0), false);
+    ASSERT_TRUE(mesh.run_until([&] { return !mesh.status(node(1)).twins.empty(); }, 30s));
+    mesh.crash(spare_node(0));
+    office.sign({.revoked = nodes(2, 3)});
+    ASSERT_TRUE(office.hand_to(node(1)));
+    const auto has_new_key = [&] { return office.has_taken_effect(node(1)); };
+    expect_open_bug([&] { EXPECT_TRUE(mesh.run_until(has_new_key, 90s)); });
+    EXPECT_TRUE(mesh.run_until(has_new_key, 4min));
+}
+
 TEST(SeatStory, ThreeOfFourVotersResumeIfTheFourthDiesDuringAnOrderToGoOn) {
     for (const Duration life : {0s, 3s, 6s}) {
         for (const Duration cut : {1s, 10s, 40s}) {
@@ -350,7 +366,7 @@ double time_for_a_death_to_show() {
     return to_seconds(longest);
 }
 
-TEST(SeatStory, AndTheyShowIn80SecondsWheneverTheyDie) {
+TEST(SeatStory, DeadVotersShowIn80SecondsWheneverTheyDie) {
     EXPECT_LE(time_for_a_death_to_show(), 80);
 }
 

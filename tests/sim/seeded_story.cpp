@@ -1,11 +1,17 @@
 #include "sim/seeded_story.h"
 
+#include <fmt/format.h>
+
 #include <cmath>
+#include <fstream>
 #include <future>
 #include <iostream>
+#include <utility>
 
 #include "core/base/require.h"
+#include "sim/drawn_story.h"
 #include "sim/limits.h"
+#include "source_folder.h"
 
 namespace emberline {
 namespace {
@@ -25,13 +31,35 @@ Play& this_play() {
 
 Figures play_one(const std::function<void()>& story, const StoryLimits& limits, std::uint64_t seed) {
     SCOPED_TRACE("replay with STORY_SEED=" + std::to_string(seed));
-    this_play() = {seed, &limits};
-    try {
+    draw_until_the_scene_comes([&] {
+        this_play() = {seed, &limits};
         story();
-    } catch (const std::exception& error) {
-        ADD_FAILURE() << error.what();
+    });
+    return std::exchange(this_play(), {}).figures;
+}
+
+std::optional<std::string> setting(const char* name) {
+    const char* const value = std::getenv(name);  // NOLINT(concurrency-mt-unsafe): nothing sets it
+    return value == nullptr ? std::nullopt : std::optional{value};
+}
+
+void save(const Figures& figures, const std::string& path) {
+    std::ofstream file{path};
+    for (const auto& [row, value] : figures) {
+        file << fmt::format("{} {}\n", row, value);
     }
-    return this_play().figures;
+    ASSERT_TRUE(file.flush()) << "cannot write " << path;
+}
+
+// The file goes, so that no later run is judged by it.
+Figures collect(const std::string& path) {
+    Figures figures;
+    std::ifstream file{path};
+    for (std::string row, value; file >> row >> value;) {
+        figures[row] = std::stod(value);
+    }
+    EXPECT_TRUE(std::filesystem::remove(path)) << "no seed has written " << path;
+    return figures;
 }
 
 }  // namespace
@@ -53,14 +81,21 @@ void play_on_seeds(const std::string& name, const std::function<void()>& story) 
     const auto table = read_limits(EMBERLINE_SOURCE_DIR "/tests/sim/limits.toml");
     ASSERT_TRUE(table.contains(name)) << "limits.toml lacks this story";
     StoryLimits limits = table.at(name);
-    const char* const only = std::getenv("STORY_SEED");  // NOLINT(concurrency-mt-unsafe): no thread yet
-    if (only != nullptr) {
-        limits.first_seed = limits.last_seed = std::stoull(only);
+    const std::optional<std::string> only = setting("STORY_SEED");
+    if (only) {
+        limits.first_seed = limits.last_seed = std::stoull(*only);
+    }
+    const std::optional<std::string> folder = setting("STORY_FIGURES");
+    const auto path_of = [&](std::uint64_t seed) { return fmt::format("{}/{}.{}", *folder, name, seed); };
+    if (only && folder) {
+        return save(play_one(story, limits, limits.first_seed), path_of(limits.first_seed));
     }
 
     std::vector<std::future<Figures>> plays;
     for (std::uint64_t seed = limits.first_seed; seed <= limits.last_seed; ++seed) {
-        plays.push_back(std::async(std::launch::async, [&, seed] { return play_one(story, limits, seed); }));
+        plays.push_back(std::async(std::launch::async, [&, seed] {
+            return folder ? collect(path_of(seed)) : play_one(story, limits, seed);
+        }));
     }
     std::map<std::string, std::vector<double>> stated;
     for (std::future<Figures>& play : plays) {
@@ -73,9 +108,9 @@ void play_on_seeds(const std::string& name, const std::function<void()>& story) 
         const std::vector<double>& figures = stated[row];
         ASSERT_EQ(figures.size(), plays.size()) << "not every seed has stated " << row;
         std::cout << "figure " << name << ' ' << row << ": " << limit.describe(figures) << '\n';
-        const bool can_judge = only == nullptr || !limit.miss || limits.first_seed <= limit.kept_seeds;
+        const bool can_judge = !only || !limit.miss || limits.first_seed <= limit.kept_seeds;
         if (const auto objection = limit.objection_to(figures); objection && can_judge) {
-            ADD_FAILURE() << row << ": " << *objection;
+            ADD_FAILURE() << row << ": " << *objection << ". tools/retrial.py tells whether that is luck.";
         }
     }
 }

@@ -15,11 +15,13 @@ std::uint64_t story_seed();
 void figure(const std::string& name, double value);
 
 // Plays each seed in a thread of its own. With STORY_SEED set it plays only that one, and judges no miss.
+// CTest gives each seed a process instead: with STORY_FIGURES set, a lone seed leaves its figures in that
+// folder, and the whole story is judged from there.
 void play_on_seeds(const std::string& name, const std::function<void()>& story);
 
 }  // namespace emberline
 
-// Like TEST. Its assertions must hold on every seed.
+// Like DRAWN_STORY. Its assertions must hold on every seed.
 #define SEEDED_STORY(suite, name)                               \
     void play_##suite##_##name();                               \
     TEST(suite, name) {                                         \

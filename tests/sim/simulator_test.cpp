@@ -32,7 +32,8 @@ protected:
     void deliver(LogIndex index, Stamp stamp, std::uint8_t payload,
                  const std::vector<NodeId>& savers = nodes(2, 3)) {
         save(savers, stamp, payload);
-        agreement.delivered({.index = index, .console = node(1), .stamp = stamp}, digest_of(Bytes{payload}));
+        agreement.delivered({.index = index, .console = node(1), .stamp = stamp}, digest_of(Bytes{payload}),
+                            {});
     }
     Agreement agreement;
 };
@@ -68,7 +69,7 @@ TEST_F(AgreementTest, CatchesACommandThatIsFinalBeforeMostVotersHaveSavedIt) {
 TEST_F(AgreementTest, CatchesAnAgeThatIsTooSmall) {
     const Entry aimed{.index = 2, .console = node(1), .stamp = 200, .targets = {node(2)}};
     save(nodes(2, 3), 200, 20);
-    agreement.delivered(aimed, digest_of(Bytes{20}));
+    agreement.delivered(aimed, digest_of(Bytes{20}), {});
     agreement.aged({.index = 1}, {.age = 10s}, 10s);
     agreement.aged(aimed, {}, 10s);
     EXPECT_THROW(agreement.aged({.index = 1}, {.age = 9s}, 10s), BrokenInvariant);
@@ -169,12 +170,24 @@ TEST(Swarm, RelaysThatWentOnApartRaiseTheAlarmAndRejoinOnceEmptied) {
     EXPECT_THAT(run_swarm({.first_seed = 53'018'154, .seeds = 1, .threads = 1}).failures, IsEmpty());
 }
 
+TEST(Swarm, GiversThatCorrectEachOtherKeepTheirPromiseAtRealGates) {
+    Traits traits;
+    traits.add(Trait::givers);
+    EXPECT_THAT(run_swarm({.seeds = 150, .threads = 2, .trial = {.traits = traits}}).failures, IsEmpty())
+        << "replay one with: emberline swarm --first SEED --seeds 1 --trait givers --trace";
+}
+
 TEST(Swarm, AFixedBatchFindsNothingAndReachesEveryRareBranch) {
     const SwarmResult result = run_swarm({.seeds = 200, .threads = 2});
     EXPECT_THAT(result.failures, IsEmpty())
         << "replay one with: emberline swarm --first SEED --seeds 1 --trace";
+    // No seed this low draws a wide field by itself.
+    Traits wide;
+    wide.add(Trait::sweeps);
+    const SwarmResult bands = run_swarm({.seeds = 2, .threads = 2, .trial = {.traits = wide}});
+    EXPECT_THAT(bands.failures, IsEmpty()) << "replay one with --trait sweeps";
     for (std::size_t branch = 0; branch < branch_names.size(); ++branch) {
-        EXPECT_GT(result.reached.at(branch), 0) << branch_names.at(branch);
+        EXPECT_GT(result.reached.at(branch) + bands.reached.at(branch), 0) << branch_names.at(branch);
     }
 }
 

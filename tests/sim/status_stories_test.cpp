@@ -292,7 +292,7 @@ TEST(StatusStory, ARelayThatLosesManyNeighboursSaysSoWithinAMinute) {
     EXPECT_EQ(pause_a_minute_after_a_cut({node(16)}).value().cause, PauseCause::cut_off);
 }
 
-TEST(StatusStory, RelaysThatAreCutOffTogetherSaySoWithinAMinute) {
+DRAWN_STORY(StatusStory, RelaysThatAreCutOffTogetherSaySoWithinAMinute) {
     const std::optional<PauseReport> pause = pause_a_minute_after_a_cut(nodes(14, 16));
     expect_open_bug([&] { EXPECT_TRUE(pause.has_value()); });
 }

@@ -4,6 +4,7 @@
 
 #include <gmock/gmock.h>
 
+#include "sim/drawn_story.h"
 #include "sim/layouts.h"
 #include "sim/mesh.h"
 #include "sim/progress.h"

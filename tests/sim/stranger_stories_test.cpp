@@ -1,4 +1,5 @@
 // Frames from another time or another mesh.
+#include "core/base/formats.h"
 #include "core/base/require.h"
 #include "core/wire/frame_cipher.h"
 #include "sim/stories.h"
@@ -126,15 +127,16 @@ TEST(StrangerStory, AConsoleThatHearsOfItsAdmissionLateGivesNoAgeThatIsTooSmall)
     EXPECT_GT(delivering, 0);
 }
 
-TEST(StrangerStory, NorDoesAVoterThatHearsOfItsSeatLate) {
-    EXPECT_TRUE(hear_of_admission_late(Role::relay));
+DRAWN_STORY(StrangerStory, AVoterThatHearsOfItsSeatLateGivesNoAgeThatIsTooSmall) {
+    need_scene(hear_of_admission_late(Role::relay), "the truck delivers from late frames");
 }
 
-TEST(StrangerStory, NorIfNoConsoleIsOnForAWhile) {
-    EXPECT_TRUE(hear_of_admission_late(Role::relay, ConsoleAbsence{96s, 185s}));
+DRAWN_STORY(StrangerStory, ALateVoterGivesNoAgeThatIsTooSmallIfNoConsoleIsOnForAWhile) {
+    need_scene(hear_of_admission_late(Role::relay, ConsoleAbsence{96s, 185s}),
+               "the truck delivers from late frames");
 }
 
-TEST(StrangerStory, NorIfNoConsoleWasOnWhenItGotThatSeat) {
+TEST(StrangerStory, ALateVoterGivesNoAgeThatIsTooSmallIfNoConsoleWasOnWhenItGotItsSeat) {
     EXPECT_TRUE(hear_of_admission_late(Role::relay, ConsoleAbsence{20s, 150s, 150s}));
 }
 
@@ -222,9 +224,18 @@ TEST(StrangerStory, ANodeWithAnotherMeshsBundleSaysSo) {
 Bytes frame_of_next_format(const MeshKey& key) {
     const Origin origin{node(9), BootId{1}, 1, 0};
     const Bytes body(1);
-    const Bytes frame = FrameCipher{key}.seal(origin, LabelForm::full, body);
-    Bytes label{frame.begin(), frame.end() - tag_bytes - 1};
-    ++label.front();
+    BitWriter out;
+    out.bits(6, 3);
+    out.flag(true);
+    out.bits(origin.view, 4);
+    out.bits(static_cast<std::uint64_t>(origin.node), node_bits);
+    out.bits(static_cast<std::uint64_t>(origin.boot), boot_bits);
+    out.bits(static_cast<std::uint64_t>(origin.slot), 40);
+    for (const unsigned field : {origin.view, 2 * origin.key + 1, wire_format_version + 1 - 6}) {
+        out.number(field);
+    }
+    out.bits(0, 16);
+    Bytes label = std::move(out).take();
     Nonce nonce{};
     nonce.at(0) = nonce.at(sizeof origin.boot) = 1;
     Bytes context(sizeof origin.view);

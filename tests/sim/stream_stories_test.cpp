@@ -48,7 +48,7 @@ TEST_F(HealedRegion, NobodyWaitsForItsConsoleUntilItHasRefilled) {
     EXPECT_TRUE(mesh.run_until([&] { return is_accepted(command); }, 8s));
 }
 
-TEST_F(HealedRegion, ItsConsoleSendsAnUrgentCommandMeanwhile) {
+TEST_F(HealedRegion, TheRegionsConsoleSendsAnUrgentCommandMeanwhile) {
     mesh.heal();
     ASSERT_TRUE(mesh.run_until([&] { return mesh.delivered_count(truck) > 0; }, 30s));
     const Mesh::Label command = mesh.submit(truck, Submission{.payload = Bytes(20, 'u'), .urgent = true});
@@ -56,7 +56,7 @@ TEST_F(HealedRegion, ItsConsoleSendsAnUrgentCommandMeanwhile) {
     EXPECT_LT(mesh.delivered_count(truck), missed);
 }
 
-TEST_F(HealedRegion, AndOneThatWouldExpire) {
+TEST_F(HealedRegion, TheRegionsConsoleSendsACommandThatWouldExpireMeanwhile) {
     mesh.heal();
     const Mesh::Label command = mesh.submit(truck, Submission{.payload = Bytes(20, 'e'), .expiry = 8s});
     EXPECT_TRUE(mesh.run_until([&] { return is_accepted(command); }, 10s));

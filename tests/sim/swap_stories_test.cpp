@@ -88,7 +88,7 @@ TEST_F(SwapStory, AnApplicationThatNeverLooksBackGetsTheLastCommand) {
     EXPECT_THAT(mesh.status(gate).alarms, Not(tells_of_unproven));
 }
 
-TEST_F(SwapStory, ItsSenderMayLeaveOnceTheOldUnitIsRevoked) {
+TEST_F(SwapStory, TheLastCommandsSenderMayLeaveOnceTheOldUnitIsRevoked) {
     const LogIndex close = tell_gate();
     revoke();
     mesh.crash(console);
@@ -113,6 +113,21 @@ TEST_F(SwapStory, WhileItsSenderIsOffTheGateRaisesAnAlarm) {
     EXPECT_THAT(mesh.status(gate).alarms, Not(tells_of_unproven));
 }
 
+TEST_F(SwapStory, TheAlarmTellsOfAnUnsignedCommandThatOnlyASupersededOneFollows) {
+    settle(queue({.payload = Bytes(maced_bytes), .targets = {gate}, .topic = "gate"}, console));
+    settle(queue({.payload = Bytes(10),
+                  .expiry = std::nullopt,
+                  .targets = {gate},
+                  .waited = 60s,
+                  .least_wait = 60s,
+                  .topic = "gate"},
+                 other_console));
+    mesh.crash(console);
+    mesh.run_for(60s);
+    revoke_and_swap();
+    EXPECT_THAT(mesh.status(gate).alarms, tells_of_unproven);
+}
+
 TEST_F(SwapStory, ANewCommandWaitsForNoSignature) {
     const LogIndex open = tell_gate();
     mesh.crash(console);
@@ -129,7 +144,7 @@ TEST_F(SwapStory, ANewCommandWaitsForNoSignature) {
     EXPECT_THAT(follow_inbox(100ms), ElementsAre(close));
 }
 
-TEST_F(SwapStory, NorDoesOneFromBeforeTheEnrolment) {
+TEST_F(SwapStory, ACommandFromBeforeTheEnrolmentWaitsForNoSignature) {
     tell_gate();
     mesh.crash(console);
     mesh.run_for(60s);
@@ -155,7 +170,7 @@ TEST_F(SwapStory, AConsoleSignsOnlyForWhatItsOwnDiskHasStamped) {
     EXPECT_FALSE(entry_at(gate, unknown).value().awaits_proof);
 }
 
-TEST_F(SwapStory, ItSignsOnceForCommandsWhoseTicketsItHasForgotten) {
+TEST_F(SwapStory, AConsoleSignsOnceForCommandsWhoseTicketsItHasForgotten) {
     for (std::size_t count = 0; count < 100; ++count) {
         const Mesh::Label label = queue_for_gate();
         ASSERT_TRUE(mesh.run_until([&] { return mesh.submitted().at(label).accepted_at.has_value(); }, 60s));
@@ -171,7 +186,7 @@ TEST_F(SwapStory, ItSignsOnceForCommandsWhoseTicketsItHasForgotten) {
     EXPECT_EQ(mesh.status(console).delivered, delivered);
 }
 
-TEST_F(SwapStory, OpenBugAndForThoseThatAnEarlierReleaseSent) {
+TEST_F(SwapStory, OpenBugAConsoleSignsForCommandsThatAnEarlierReleaseSent) {
     const LogIndex close = tell_gate();
     outlast_tickets();
     mesh.crash(console);

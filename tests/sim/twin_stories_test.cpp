@@ -123,7 +123,7 @@ TEST(TwinStory, TwinsThatStandFarApartCannotConfirmACommand) {
     expect_distant_twins_to_confirm_nothing(false);
 }
 
-TEST(TwinStory, NorCanCopiesOfOneCard) {
+TEST(TwinStory, CopiesOfOneCardCannotConfirmACommand) {
     expect_distant_twins_to_confirm_nothing(true);
 }
 
@@ -215,7 +215,7 @@ void restart_with_a_copied_card(Mesh& mesh) {
     }
 }
 
-TEST(TwinStory, NorDoesACopyOfAUsedCardOnABoardWithASerial) {
+TEST(TwinStory, ACopyOfAUsedCardOnABoardWithASerialConfirmsNoCommand) {
     const NodeId gate = furthest_relay(false);
     Mesh mesh{twin_field(), {.spares = {{gate, place_of(node(2))}}}};
     mesh.run_for(3min);
@@ -229,7 +229,7 @@ TEST(TwinStory, NorDoesACopyOfAUsedCardOnABoardWithASerial) {
     EXPECT_EQ(receipt_of(mesh, close), ReceiptState::disputed);
 }
 
-TEST(TwinStory, NorDoesItsOriginalAsSoonAsTheOrderResumes) {
+TEST(TwinStory, ACopiedCardsOriginalConfirmsNoCommandAsTheOrderResumes) {
     const NodeId gate = node(24);
     Mesh mesh{twin_field(), {.spares = {{gate, place_of(furthest_relay(false))}}}};
     mesh.run_for(3min);
@@ -243,7 +243,7 @@ TEST(TwinStory, NorDoesItsOriginalAsSoonAsTheOrderResumes) {
 }
 
 // On machines with no serial they have one nonce, so they show only once both have answered.
-TEST(TwinStory, NorDoCopiesOfOneUsedCard) {
+TEST(TwinStory, CopiesOfOneUsedCardConfirmNoCommand) {
     const NodeId gate = furthest_relay(false);
     Mesh mesh{twin_field(), {.spares = {{gate, place_of(node(2)), true}}}};
     mesh.run_for(20s);
@@ -259,7 +259,7 @@ TEST(TwinStory, NorDoCopiesOfOneUsedCard) {
     EXPECT_EQ(receipt_of(mesh, close), ReceiptState::disputed);
 }
 
-TEST(TwinStory, NorDoTheyAsSoonAsTheOrderResumes) {
+TEST(TwinStory, CopiesOfOneUsedCardConfirmNoCommandAsTheOrderResumes) {
     const NodeId gate = furthest_relay(false);
     Mesh mesh{twin_field(), {.spares = {{gate, place_of(node(2)), true}}}};
     mesh.run_for(3min);
@@ -286,7 +286,7 @@ TEST(TwinStory, AUsedCardThatRunsOnceWaitsOnlyWithItsFirstDone) {
     }
 }
 
-TEST(TwinStory, OneThatNobodyHadHeardRaisesTheAlarmWhenItArrives) {
+TEST(TwinStory, ATwinThatNobodyHadHeardRaisesTheAlarmWhenItArrives) {
     const NodeId gate = furthest_relay(false);
     Mesh mesh{twin_field(), {.spares = {{gate, place_of(node(2))}}}};
     mesh.cut(FaultKind::partition, {gate});
@@ -349,13 +349,13 @@ TEST(TwinStory, ATwinThatIsCutOffKeepsItsOtherFromConfirmingACommand) {
     EXPECT_EQ(receipt, ReceiptState::disputed);
 }
 
-TEST(TwinStory, SoDoesOneThatIsFarBehind) {
+TEST(TwinStory, ATwinThatIsFarBehindKeepsItsOtherFromConfirmingACommand) {
     const ReceiptState receipt = receipt_beside_a_hidden_gate(
         [](Mesh& mesh, NodeId gate) { mesh.act(ActionKind::fill_disk, gate); }, 0);
     EXPECT_EQ(receipt, ReceiptState::disputed);
 }
 
-TEST(TwinStory, SoDoesOneWhoseReceiptIsLost) {
+TEST(TwinStory, ATwinWhoseReceiptIsLostKeepsItsOtherFromConfirmingACommand) {
     const ReceiptState receipt =
         receipt_beside_a_hidden_gate([](Mesh& mesh, NodeId gate) { mesh.cut(FaultKind::mute, {gate}); }, 1);
     EXPECT_EQ(receipt, ReceiptState::disputed);

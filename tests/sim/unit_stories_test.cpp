@@ -1,4 +1,5 @@
 // Zones and the census, on a field of 100 nodes.
+#include "core/base/short_text.h"
 #include "sim/stories.h"
 
 namespace emberline {
@@ -85,6 +86,37 @@ SEEDED_STORY(UnitStory, ADeadGateShowsWithinTwoMinutesAtEveryConsoleThatWatches)
     figure("shown_s", seconds_until(mesh, all_see_it));
     for (const NodeId console : nodes(1, 3)) {
         EXPECT_THAT(not_heard(mesh, console), ElementsAre(gate));
+    }
+}
+
+TEST(UnitStory, ACensusBringsEachTopicsReadinessAndOutcomeAndTheFirstOfTooMany) {
+    constexpr NodeId crowded = node(51);
+    Mesh mesh{incident_field()};
+    warm_up(mesh);
+    for (std::uint8_t payload = 1; payload <= 2; ++payload, mesh.run_for(10s)) {
+        mesh.submit(node(1), {.payload = {payload}, .targets = {gate, crowded}});
+    }
+    const auto longest = [](char letter) { return std::string(short_text_bytes_max, letter); };
+    for (const NodeId unit : {gate, crowded}) {
+        UnitState state{.topics = {{.name = "gate", .is_ready = true, .index = 1},
+                                   {.name = "siren", .is_ready = false, .index = 2}}};
+        for (char letter = 'a'; unit == crowded && state.topics.size() < topics_max; ++letter) {
+            state.text = longest('x');
+            state.topics.push_back({.name = longest(letter)});
+        }
+        mesh.call(unit, [&](Node& at, Instant now) {
+            at.report_state(state);
+            at.report_outcome(now, 1, Outcome::done);
+            at.report_outcome(now, 2, Outcome::failed, longest('y'));
+        });
+    }
+    mesh.run_for(10s);
+    ASSERT_TRUE(mesh.run_until([&] { return not_heard(mesh, node(2)).empty(); }, 3min));
+    for (const NodeId unit : {gate, crowded}) {
+        const std::vector<TopicReport> topics = look_at(mesh, node(2), unit).state.topics;
+        ASSERT_GE(topics.size(), 2U);
+        EXPECT_EQ(std::tuple(topics[0].is_ready, topics[0].receipt, topics[1].is_ready, topics[1].receipt),
+                  std::tuple(true, ReceiptState::done, false, ReceiptState::failed));
     }
 }
 

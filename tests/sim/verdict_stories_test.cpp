@@ -110,7 +110,7 @@ public:
         return labels;
     }
 
-    const UnitChange new_console{.replaced = {node(2)}, .added = {{node(2), Role::console}}};
+    const UnitChange new_console{.revoked = {node(2)}, .added = {{node(2), Role::console}}};
     const Scenario scenario;
     Mesh mesh{scenario};
     SimulatedRegister office{scenario, mesh};
@@ -298,7 +298,7 @@ SEEDED_STORY(VerdictSeeds, AConsoleThatIsFetchingTheLogKnowsWhichOfItsCommandsAr
 }
 
 // The order lies in the console's gap, and no notice brings it before the console has been admitted.
-TEST(VerdictSeeds, AConsoleThatHasLeaptOverItsRevocationCallsNoCommandAccepted) {
+DRAWN_STORY(VerdictSeeds, AConsoleThatHasLeaptOverItsRevocationCallsNoCommandAccepted) {
     int forged = 0;
     for (std::uint64_t seed = 1; seed <= 5; ++seed) {
         VerdictYard yard{seed};
@@ -321,7 +321,7 @@ TEST(VerdictSeeds, AConsoleThatHasLeaptOverItsRevocationCallsNoCommandAccepted) 
             ++forged;
         }
     }
-    EXPECT_GT(forged, 0);
+    need_scene(forged > 0, "the old console gets a command into the order");
 }
 
 TEST_F(VerdictStory, AConsoleThatIsFetchingTheLogNeedsNoRefillToCallItsCommandAccepted) {
@@ -369,7 +369,7 @@ TEST_F(VerdictStory, ANodeThatStartsBetweenTwoTriesDoesNotActOnTheSecond) {
 }
 
 TEST_F(VerdictStory, ANodeThatStartedLateWaitsForTheOrderThatNamesAConsole) {
-    office.sign({.replaced = {node(8)}, .added = {{node(8), Role::console}}});
+    office.sign({.revoked = {node(8)}, .added = {{node(8), Role::console}}});
     swap(node(8));
     outcome_of(send(node(8)));
     mesh.run_for(30s);
@@ -554,7 +554,7 @@ TEST_F(VerdictStory, NobodyCanPassForAConsoleThatHasItsKeysAndHasSentNothing) {
 }
 
 TEST_F(VerdictStory, AConsoleThatIsMadeARelayBringsItsOwnOrder) {
-    office.sign({.replaced = {node(2)}, .added = {{node(2), Role::relay}}});
+    office.sign({.revoked = {node(2)}, .added = {{node(2), Role::relay}}});
     swap(node(2));
     mesh.run_for(60s);
     outcome_of(send(node(1), {node(2)}));

@@ -17,8 +17,10 @@ bool is_accepted(Mesh& mesh, NodeId console, const std::string& text) {
 }
 
 // A power cut takes an accepted command from every card but the far console's, which is back 10 s late.
-void lose_last_seconds_after(Duration calm) {
-    Mesh mesh{long_field(line_of(80))};
+void lose_last_seconds_after(Duration calm, Duration warmup = 2min) {
+    Scenario scenario = long_field(line_of(80));
+    scenario.warmup = warmup;
+    Mesh mesh{scenario};
     warm_up(mesh);
     const NodeId far = node(2);
     ASSERT_TRUE(is_accepted(mesh, node(1), "first"));
@@ -47,12 +49,44 @@ TEST(WidthStory, AFarConsolesEvidenceComesInTime) {
     lose_last_seconds_after(200s);
 }
 
-TEST(WidthStory, SoItDoesBeforeTheWidthIsKnown) {
+TEST(WidthStory, AFarConsolesEvidenceComesInTimeBeforeTheWidthIsKnown) {
     lose_last_seconds_after(0s);
 }
 
+// No route has yet crossed the field.
+TEST(WidthStory, AFarConsolesEvidenceComesInTimeInAMeshThatHasOnlyJustBeenFounded) {
+    lose_last_seconds_after(0s, 12s);
+}
+
+// Three consoles along a ribbon of 100 hops, from the last boot on.
+Scenario ribbon_with_three_consoles() {
+    std::vector<Point> places = ribbon_of(300);
+    std::swap(places[1], places[150]);
+    std::swap(places[2], places[299]);
+    Scenario scenario = field(places, 3);
+    scenario.warmup = 10s;
+    return scenario;
+}
+
+TEST(WidthStory, ALongFieldIsFoundedWithinNinetySecondsThoughAConsoleIsOff) {
+    Mesh mesh{ribbon_with_three_consoles()};
+    mesh.on_action = [&](const Action& action) { return action.station != mesh.station_of(node(2)); };
+    warm_up(mesh);
+    EXPECT_TRUE(mesh.run_until([&] { return mesh.status(node(1)).sources.size() == 2; }, 90s));
+}
+
+TEST(WidthStory, AYoungLongFieldResumesWithinAMinuteOfAPowerCut) {
+    Mesh mesh{ribbon_with_three_consoles()};
+    mesh.run_for(2min);
+    std::ranges::for_each(mesh.nodes(), [&](NodeId one) { mesh.crash(one); });
+    std::ranges::for_each(mesh.nodes(), [&](NodeId one) { mesh.boot(one); });
+    mesh.submit(node(1), "close");
+    const auto has_it = [&](NodeId one) { return mesh.delivered_count(one) == 1; };
+    EXPECT_TRUE(mesh.run_until([&] { return std::ranges::all_of(mesh.nodes(), has_it); }, 60s));
+}
+
 // The relays' cards go back to before it was first switched on, and the other console speaks at once.
-TEST(WidthStory, SoDoesThatOfAnAddedConsoleThatTheRelaysHaveForgotten) {
+TEST(WidthStory, TheEvidenceOfAnAddedConsoleThatTheRelaysHaveForgottenComesInTime) {
     const Scenario scenario = field(line_of(80), 1);
     Mesh mesh{scenario};
     SimulatedRegister office{scenario, mesh};
@@ -99,8 +133,28 @@ TEST(WidthStory, ALightLoadCrossesAndNoConsoleIsDropped) {
     carry_along_a_ribbon(1.5);
 }
 
-TEST(WidthStory, SoDoesAModerateOne) {
+TEST(WidthStory, AModerateLoadCrossesAndNoConsoleIsDropped) {
     carry_along_a_ribbon(7);
+}
+
+// A ribbon of 70 hops, with a spur of 20 from its middle. A console stands at each end but the spur's.
+Scenario forked_ribbon() {
+    std::vector<Point> places = ribbon_of(210);
+    const Point middle = places[3 * 35];
+    for (const Point place : ribbon_of(60)) {
+        places.push_back({middle.x_m + place.y_m, -places[3].x_m - place.x_m});
+    }
+    std::swap(places[1], places[209]);
+    Scenario scenario = field(places, 2);
+    scenario.warmup = 3min;
+    add_load(scenario, nodes(1, 2), 2, 0s, 20s);
+    return scenario;
+}
+
+SEEDED_STORY(WidthStory, CommandsRunAlongEveryArmOfAForkedRibbon) {
+    const RunReport report = play(forked_ribbon(), 60s);
+    figure("everywhere_p99_s", report.everywhere.p99);
+    figure("cost", report.cost.value());
 }
 
 // A thin stand-in for the lines and the ring of over 100 hops, with their limits.

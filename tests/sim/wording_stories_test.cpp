@@ -44,7 +44,7 @@ TEST_F(WordingStory, ARetryToZonesThatHaveGrownIsTheFirstTry) {
     EXPECT_EQ(entry_at(gate, 1).value().proof.kind, ProofKind::signature);
 }
 
-TEST_F(WordingStory, SoIsOneWhoseNameMeansAnotherUnitUnderTheSameNumber) {
+TEST_F(WordingStory, ARetryWhoseNameMeansAnotherUnitUnderTheSameNumberIsTheFirstTry) {
     expect_one_command(long_try({node(3)}), long_try({gate}));
     EXPECT_EQ(entry_at(gate, 1).value().proof.kind, ProofKind::macs);
 }

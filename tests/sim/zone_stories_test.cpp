@@ -61,19 +61,19 @@ TEST_F(MovedGateStory, AUnitThatIsCutOffIsInItsNewZoneFromItsRecord) {
     expect_only_the_later_command();
 }
 
-TEST_F(MovedGateStory, AlsoIfTheFieldRestartsBeforeItIsHeard) {
+TEST_F(MovedGateStory, AUnitIsInItsNewZoneIfTheFieldRestartsBeforeItIsHeard) {
     move_gate_unheard();
     heal_after_restart_of({console, node(2), node(3), node(5), node(6)});
     expect_only_the_later_command();
 }
 
-TEST_F(MovedGateStory, AlsoIfItRestartsBeforeItIsHeard) {
+TEST_F(MovedGateStory, AUnitIsInItsNewZoneIfItRestartsBeforeItIsHeard) {
     move_gate_unheard();
     heal_after_restart_of({gate});
     expect_only_the_later_command();
 }
 
-TEST_F(MovedGateStory, AlsoIfMoreIsSentBeforeItRestarts) {
+TEST_F(MovedGateStory, AUnitIsInItsNewZoneIfMoreIsSentBeforeItRestarts) {
     move_gate_unheard();
     send({.zone = "north"});
     heal_after_restart_of({gate});
@@ -114,7 +114,7 @@ TEST_F(ZoneLeapStory, AUnitMissesNothingOfItsNewZone) {
     expect_only_the_later_command();
 }
 
-TEST_F(ZoneLeapStory, NorIfTheFieldRestartsAfterTheLeap) {
+TEST_F(ZoneLeapStory, AUnitMissesNothingIfTheFieldRestartsAfterTheLeap) {
     move_gate_unheard();
     mesh.heal();
     mesh.cut(FaultKind::partition, {gate});
@@ -128,7 +128,7 @@ TEST_F(ZoneLeapStory, NorIfTheFieldRestartsAfterTheLeap) {
     expect_only_the_later_command();
 }
 
-TEST_F(ZoneLeapStory, NorIfTheLeapComesWhileTheFieldBoots) {
+TEST_F(ZoneLeapStory, AUnitMissesNothingIfTheLeapComesWhileTheFieldBoots) {
     move_gate_unheard();
     std::vector<NodeId> others = mesh.nodes();
     std::erase(others, gate);
@@ -158,11 +158,11 @@ TEST_F(ZoneLeapStory, ANewUnitKnowsThatACommandCameAfterItsInstallation) {
     });
 }
 
-TEST_F(ZoneStory, TheLongestCommandWithAllItsMarksIsDeliveredAndRefilled) {
+TEST_F(ZoneStory, TheLongestUrgentCommandSupersedesABacklogAlsoAtAUnitThatRefills) {
     mesh.call(console, [](Node& sender, Instant now) { sender.sign_off(now); });
     mesh.run_for(20s);
     mesh.call(console, [](Node& sender, Instant now) { sender.sign_on(now); });
-    for (std::uint8_t count = 0; count < 64; ++count) {
+    for (std::uint8_t count = 0; count < 100; ++count) {
         mesh.submit(console, {.payload = {count}, .retry_key = std::to_string(count), .targets = {gate}});
     }
     mesh.submit(console, {.payload = Bytes(command_bytes_max, 'c'), .urgent = true, .targets = {gate}});
@@ -172,25 +172,7 @@ TEST_F(ZoneStory, TheLongestCommandWithAllItsMarksIsDeliveredAndRefilled) {
     mesh.boot(gate);
     mesh.run_for(60s);
     ASSERT_THAT(binding(gate), ElementsAre(1));
-    mesh.call(gate, [](Node& reader, Instant) { EXPECT_EQ(reader.entry(1)->overtaken.size(), 64U); });
-}
-
-TEST_F(ZoneStory, SoIsOneWhoseMarksNeedAList) {
-    mesh.call(console, [](Node& sender, Instant now) { sender.sign_off(now); });
-    mesh.run_for(20s);
-    mesh.call(console, [](Node& sender, Instant now) { sender.sign_on(now); });
-    for (std::uint8_t count = 0; count < 100; ++count) {
-        mesh.submit(console, {.payload = {count}, .retry_key = std::to_string(count), .targets = {gate}});
-    }
-    const Bytes close(command_bytes_max, 'c');
-    mesh.submit(console, {.payload = close, .urgent = true, .targets = {gate}});
-    mesh.run_for(30s);
-    mesh.crash(gate);
-    mesh.act(ActionKind::wipe_disk, gate);
-    mesh.boot(gate);
-    mesh.run_for(60s);
-    ASSERT_THAT(binding(gate), ElementsAre(2));
-    EXPECT_EQ(entry_at(gate, 2).value().payload, close);
+    EXPECT_EQ(naming(gate).size(), 101U);
 }
 
 // The console is out of reach while the roster changes, and takes commands all the same.
@@ -226,7 +208,7 @@ TEST_F(StaleConsoleStory, ACommandByANameThatHasStayedApplies) {
     EXPECT_TRUE(is_confirmed(settle(by_name).progress));
 }
 
-TEST_F(StaleConsoleStory, ItAwaitsTheMembersThatTheZoneHasAtTheCommandsIndex) {
+TEST_F(StaleConsoleStory, AStaleConsoleAwaitsTheMembersThatTheZoneHasAtTheCommandsIndex) {
     relabel({{gate, "spare", {"north"}}, {node(6), "", {"south"}}});
     const Mesh::Label close = queue({.zone = "south"});
     mesh.crash(node(6));
@@ -238,6 +220,22 @@ TEST_F(StaleConsoleStory, ItAwaitsTheMembersThatTheZoneHasAtTheCommandsIndex) {
     EXPECT_TRUE(is_confirmed(settle(close).progress));
 }
 
+TEST_F(StaleConsoleStory, AZoneThatItsSenderWasShownGainsNoMemberOnItsWay) {
+    relabel({{gate, "spare", {"north", "south"}}});
+    const LogIndex shown_at = mesh.host(console).node().roster().complete_at("north");
+    const std::vector<NodeId> shown = mesh.host(console).node().roster().members("north");
+    const Mesh::Label open = queue({.zone = "north", .zone_shown_at = shown_at});
+    heal_after_restart_of({});
+    std::vector<NodeId> awaited;
+    std::ranges::transform(settle(open).progress.receipts, std::back_inserter(awaited), &Receipt::target);
+    EXPECT_EQ(awaited, shown);
+    EXPECT_TRUE(is_confirmed(settle(open).progress));
+    EXPECT_THAT(naming(gate), testing::IsEmpty());
+
+    send({.zone = "north", .zone_shown_at = mesh.host(console).node().roster().complete_at("north")});
+    EXPECT_THAT(binding(gate), ElementsAre(3));
+}
+
 TEST_F(StaleConsoleStory, NothingOlderFollowsAnUrgentCommandAtANewMember) {
     relabel({{gate, "spare", {"north", "south"}}});
     const Mesh::Label open = queue({.targets = {gate, node(6)}});
@@ -247,23 +245,26 @@ TEST_F(StaleConsoleStory, NothingOlderFollowsAnUrgentCommandAtANewMember) {
     heal_after_restart_of({});
     EXPECT_THAT(naming(gate), ElementsAre(2, 3, 4));
     EXPECT_THAT(binding(gate), ElementsAre(2));
-    EXPECT_EQ(settle(open).progress.verdict, Verdict::overridden);
-    EXPECT_EQ(settle(open_south).progress.verdict, Verdict::overridden);
+    EXPECT_THAT(settle(open).progress.receipts,
+                ElementsAre(Receipt{gate, cancelled}, Receipt{node(6), done}));
+    EXPECT_THAT(settle(open_south).progress.receipts,
+                ElementsAre(Receipt{gate, cancelled}, Receipt{node(5), done}));
     EXPECT_TRUE(is_confirmed(settle(elsewhere).progress));
 }
 
-TEST_F(ZoneStory, NorAtAUnitThatHadTheUrgentCommandAndThenMovesToTheOlderOnesZone) {
+TEST_F(ZoneStory, NothingOlderFollowsAnUrgentCommandAtAUnitThatThenMovesToItsZone) {
     // It waits until the log has two entries.
     const Mesh::Label open = queue({.if_quiet_since = 2, .zone = "north", .subject = "drill"});
     queue({.urgent = true, .zone = "south"});
     ASSERT_TRUE(mesh.run_until([&] { return mesh.delivered_count(gate) == 1; }, 3s));
     relabel({{gate, "spare", {"north"}}});
-    EXPECT_EQ(settle(open).progress.verdict, Verdict::overridden);
+    EXPECT_THAT(settle(open).progress.receipts,
+                ElementsAre(Receipt{node(3), done}, Receipt{gate, cancelled}));
     EXPECT_THAT(naming(gate), ElementsAre(1, 3));
     EXPECT_THAT(binding(gate), ElementsAre(1));
 }
 
-TEST_F(ZoneStory, ButAChangeOfUnitsThatTheUrgentCommandNeverReachedOverridesNothing) {
+TEST_F(ZoneStory, AChangeOfUnitsThatTheUrgentCommandNeverReachedSupersedesNothing) {
     const Mesh::Label close = queue({.if_quiet_since = 2, .zone = "north", .subject = "drill"});
     queue({.urgent = true, .zone = "south"});
     ASSERT_TRUE(mesh.run_until([&] { return mesh.delivered_count(gate) == 1; }, 3s));

@@ -94,7 +94,10 @@ std::vector<LogIndex> ZoneStory::naming(NodeId unit) {
 
 std::vector<LogIndex> ZoneStory::binding(NodeId unit) {
     std::vector<LogIndex> found = naming(unit);
-    std::erase_if(found, [&](LogIndex index) { return entry_at(unit, index)->verdict != Verdict::applies; });
+    std::erase_if(found, [&](LogIndex index) {
+        const Entry entry = entry_at(unit, index).value();
+        return entry.verdict != Verdict::applies || is_superseded_at(entry, unit);
+    });
     return found;
 }
 

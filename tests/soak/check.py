@@ -13,8 +13,6 @@ from collections import Counter, defaultdict
 from datetime import datetime
 
 INF = float("inf")
-SIZES_WITH_TWO_TAGS = range(180, 228)  # Such a command's key is named in its long form and its short one.
-KEYS_IN_ENTRY_MAX = 64
 RECONNECT_S = 2
 ROUND_TRIP_S = 5
 MADE_UP_S = 0.5  # The lag that each medium may make up.
@@ -25,7 +23,7 @@ FIXED = [
 ]
 RANK = {"unknown": 0, "delivered": 1, "done": 2, "failed": 2, "cancelled": 2, "disputed": 2}
 ERRORS = {
-    "expired": 410, "cancelled": 410, "unsent": 409, "in_doubt": 409, "overridden": 409, "failed": 409,
+    "expired": 410, "unsent": 409, "in_doubt": 409, "overridden": 409, "failed": 409,
     "overtaken": 409, "timed_out": 504
 }
 
@@ -38,8 +36,9 @@ def group(items, key):
 
 
 def shared_verdict(entry):
-    """Which proofs a node can check is its own affair. The rest of a verdict is alike at every node."""
-    return "applies" if entry["verdict"] == "unproven" else entry["verdict"]
+    """Which proofs a node can check is its own affair, and so is the unit that a reader asks about. The rest of a
+    verdict is alike at every node."""
+    return "applies" if entry["verdict"] in ("unproven", "superseded") else entry["verdict"]
 
 
 def earlier_and_later(pairs):
@@ -83,7 +82,16 @@ class Judge:
             if "ticket" in d
         ]
         self.statuses = [(e, e["docs"][0]) for e in self.of["status"] if e["code"] == 200]
-        self.log, self.seen = {}, {}
+        self.log, self.seen, self.superseded = {}, {}, {}
+        for event, entry in self.readings:  # The rules on addresses need every target.
+            lost = set(entry["superseded_at"] or [])
+            # A relay knows no other unit's zones, so it may not know what stands there.
+            asked, node = event["query"].get("target"), event["node"]
+            if (entry["verdict"] == "unknown" and entry["may_be_superseded"] and asked in entry["targets"]
+                    and node not in (asked, *self.field["consoles"])):
+                entry["verdict"] = "applies" if entry["authenticated"] else "unproven"
+            self.superseded.setdefault(entry["index"], set()).update(lost)
+            entry["targets"] = sorted({*entry["targets"], *(lost & {event["node"]} if entry["zone"] else lost)})
         for event, entry in sorted(self.readings, key=lambda p: p[0]["t"]):
             self.log.setdefault(entry["index"], entry), self.seen.setdefault(entry["index"], event["t"])
         self.logged = group((e for e in self.log.values() if e["verdict"] != "repeat"), lambda e: e["digest"])
@@ -134,12 +142,21 @@ class Judge:
     def targets(self, entry):
         return set(self.zones[entry["zone"]]) - set(entry["zone_except"]) if entry["zone"] else set(entry["targets"])
 
+    def standing(self, entry):
+        lost = self.superseded.get(entry["index"], set())
+        return self.targets(entry) - lost if shared_verdict(entry) == "applies" else set()
+
     def entry_of(self, command):
         return next(iter(self.logged.get(command["digest"], [])), None)
 
     @staticmethod
     def began(command):
         return min((t["t0"] for t in command["tries"]), default=INF)
+
+    def dated(self, command):
+        """Its age and expiry count from here. A request with no token spans the whole freeze in which it came."""
+        began, freezes = self.began(command), self.spells(command["console"], "frozen", ["thawed"])
+        return min([began] + [a for a, b in freezes if a < began < b + 1])
 
     @staticmethod
     def taken_by(command):
@@ -158,39 +175,10 @@ class Judge:
         return INF if expiry == "never" else expiry - command["query"].get("waited_s", 0)
 
     def is_true_repeat(self, command, entry):
-        """Only a change of disk makes a console send it again. Its first try is in the log, or was cancelled."""
+        """Only a change of disk makes a console send it again. Its first try is in the log."""
         console, began, first = command["console"], self.began(command), self.entry_of(command)
-        if not any(e["node"] == console and began < e["t"] < self.seen[entry["index"]] for e in self.of["disk"]):
-            return False
-        if first:
-            return entry["repeat_of"] == first["index"] < entry["index"]
-        urgent = [
-            self.by_digest.get(e["digest"]) for n, e in self.log.items()
-            if e.get("overtaken") and n < entry["index"] and began < self.seen[n]
-        ]
-        return entry["repeat_of"] is None and any(
-            u and u["console"] == console and self.asked_targets(u) & self.asked_targets(command) for u in urgent
-        )
-
-    def is_for_an_urgent_command(self, entry):
-        """The only orders in this mesh: more keys than an urgent entry holds, or a countermand that goes alone."""
-        own = [
-            c for c in self.commands.values()
-            if c["console"] == entry["console"] and self.began(c) < self.seen[entry["index"]]
-        ]
-        urgent = [c for c in own if "urgent" in c["query"] and "targets" in c["query"]]
-        if entry["digest"] in self.by_digest or self.targets(entry) or not urgent:
-            return False
-        if entry.get("order") == "countermand":
-            sent = [e for e in self.log.values() if e.get("order") == "countermand" and e["index"] <= entry["index"]]
-            without_entry = sum(not self.entry_of(c) or len({t["disk"] for t in c["tries"]}) > 1 for c in urgent)
-            return entry["proof"] != "none" and sum(e["console"] == entry["console"] for e in sent) <= without_entry
-        lacking = sum(
-            2 if c["size"] in SIZES_WITH_TWO_TAGS else 1 for c in own
-            if {"targets", "retry_key"} <= c["query"].keys()
-            and (self.entry_of(c) or {"index": INF})["index"] > entry["index"]
-        )
-        return entry.get("order") == "keys" and lacking > KEYS_IN_ENTRY_MAX
+        return (any(e["node"] == console and began < e["t"] < self.seen[entry["index"]] for e in self.of["disk"])
+                and first and entry["repeat_of"] == first["index"] < entry["index"])
 
     def check_log(self):
         for event, entry in self.readings:
@@ -201,6 +189,8 @@ class Judge:
                 entry["verdict"] != ("unproven" if entry["authenticated"] else "applies"), "applies_is_proven", event,
                 lambda: entry
             )
+            has_lost = event["query"].get("target") in (entry["superseded_at"] or [])
+            differ += ["superseded"] * ((entry["verdict"] == "superseded") != has_lost)
             self.expect(not differ, "one_order", event, lambda: f"entry {entry['index']} differs in {differ}")
             self.expect(
                 all(ord(c) >= 32 and not 127 <= ord(c) < 160 for c in entry["text"]), "text_is_text", event,
@@ -229,7 +219,7 @@ class Judge:
                 event, lambda: entry
             )
             if entry["verdict"] == "order":
-                self.expect(self.is_for_an_urgent_command(entry), "only_what_was_sent", event, lambda: entry)
+                self.expect(False, "only_what_was_sent", event, lambda: entry)
                 continue
             query = command["query"] if command else {}
             self.expect(
@@ -431,7 +421,8 @@ class Judge:
             if most < life:
                 self.expect(entry["expiry"] != "expired", "expired_too_soon", event, words)
             self.expect(entry["expired"] == (entry["expiry"] != "live"), "expired_unless_live", event, words)
-            self.expect(entry["age_min_s"] <= most + waited, "lower_bound_too_large", event, words)
+            is_least = entry["age_min_s"] <= self.at_most(self.dated(command), event["t"]) + waited
+            self.expect(is_least, "lower_bound_too_large", event, words)
             if entry["age_max_s"] is not None:
                 self.expect(entry["age_max_s"] >= least, "upper_bound_too_small", event, words)
             disk = event["node"], event["disk"]
@@ -468,7 +459,6 @@ class Judge:
             [c for c in self.commands.values() if "urgent" in c["query"] and c["tries"]], lambda c: c["console"]
         )
         finals = {e["node"]: e for e in self.of["list"] if e["code"] == 200}
-        tickets = {(e["node"], a["ticket"]): a for e, a in self.accounts}
         listed = {(node, a["ticket"]) for node, e in finals.items() for a in e["docs"]}
         for (console, ticket), pairs in group(self.accounts, lambda p: (p[0]["node"], p[1]["ticket"])).items():
             self.expect(
@@ -508,8 +498,13 @@ class Judge:
                     "sent_past_expiry", tries[0], lambda: entry
                 )
                 self.expect(
-                    self.targets(entry) == asked or rivals, "target_taken_without_cause", tries[0], lambda: entry
+                    self.targets(entry) == asked, "target_taken_without_cause", tries[0], lambda: entry
                 )
+                for unit in self.superseded[entry["index"]]:
+                    self.expect(
+                        any(n < entry["index"] and e["urgent"] and unit in self.standing(e)
+                            for n, e in self.log.items()), "superseded_without_cause", tries[0], lambda: entry
+                    )
                 self.check_overtaking(command, entry, rivals)
             for disk, told in group(command["told"], lambda p: p[0]["disk"]).items():
                 self.expect(
@@ -536,7 +531,7 @@ class Judge:
                     self.expect(entry and account["index"] == entry["index"], "index_is_right", event, words)
                 if account["verdict"] and entry:
                     self.expect(account["verdict"] == shared_verdict(entry), "verdict_as_told", event, words)
-                if state in ("expired", "cancelled", "unsent") and not any(
+                if state in ("expired", "unsent") and not any(
                     t["disk"] != event["disk"] and t["t"] > event["t0"] for t in tries
                 ):
                     self.expect(not entry, "dropped_is_never_delivered", event, words)
@@ -548,11 +543,9 @@ class Judge:
                         self.at_least(self.taken_by(command), event["t0"]) < max(self.life(command), 0) + 8,
                         "sent_past_expiry", event, words
                     )
-                overdue, restarted = event["t"] - began + 0.8 >= self.life(command), event["boot"] != tries[0]["boot"]
-                cause = {
-                    "expired": overdue, "cancelled": rivals, "unsent": overdue or rivals or restarted,
-                    "in_doubt": overdue or rivals or restarted
-                }
+                dated = self.dated(command)
+                overdue, restarted = event["t"] - dated + 0.8 >= self.life(command), event["boot"] != tries[0]["boot"]
+                cause = {"expired": overdue, "unsent": overdue or restarted, "in_doubt": overdue or restarted}
                 if state in cause:
                     self.expect(cause[state], "dropped_without_cause", event, words)
                 if event["kind"] == "list" and self.calm > 60 and began < self.end - 30:
@@ -560,7 +553,7 @@ class Judge:
                         "keyless_in_doubt" if state == "in_doubt" and "retry_key" not in query else "settled_after_heal"
                     )
                     self.expect(
-                        state in ("expired", "cancelled", "unsent") or state == "accepted" and account["index"], rule,
+                        state in ("expired", "unsent") or state == "accepted" and account["index"], rule,
                         event, words
                     )
                     if state == "accepted":
@@ -568,12 +561,11 @@ class Judge:
                             all(r["state"] != "unknown" for r in account["receipts"]), "receipt_never_came", event,
                             words
                         )
-                if account["cancelled_by"] and (by := tickets.get((console, account["cancelled_by"]))):
-                    self.expect(by["digest"] in [u["digest"] for u in rivals], "cancelled_by_is_true", event, words)
-                if state == "cancelled":
+                if entry and account["index"] and account["superseded_at"] is not None:
                     self.expect(
-                        account["cancelled_by"] and {r["state"] for r in account["receipts"]} == {"cancelled"},
-                        "cancelled_by_is_true", event, words
+                        set(account["superseded_at"]) == self.superseded[entry["index"]] ==
+                        {r["target"] for r in account["receipts"] if r["state"] == "cancelled"},
+                        "loser_is_told", event, words
                     )
                 if event["kind"] == "submit":
                     self.check_answer(event, account, entry, words)
@@ -604,14 +596,14 @@ class Judge:
                         ),
                         "record_has_receipts", final, lambda: f"{kept[account['index']]} for {account['summary']!r}"
                     )
-                if still_open and (account["state"] in ("expired", "cancelled", "unsent") or account["confirmed"]):
+                if still_open and (account["state"] in ("expired", "unsent") or account["confirmed"]):
                     self.expect(
                         account["ticket"] not in still_open[0], "open_lists_only_open", final,
                         lambda: account["summary"]
                     )
                 if (
                     (last := newest.get(account["ticket"]))
-                    and account["state"] in ("accepted", "expired", "cancelled", "unsent")
+                    and account["state"] in ("accepted", "expired", "unsent")
                 ):
                     self.expect(
                         all(last[k] == account[k] or account[k] is None for k in ("state", "index", "verdict"))
@@ -627,7 +619,7 @@ class Judge:
             other, began = self.entry_of(urgent), self.began(urgent)
             # By as much as the urgent one claims the longer wait, the order of arrival is in doubt.
             began -= max(urgent["query"].get("waited_s", 0) - older["query"].get("waited_s", 0), 0)
-            if not other or not self.targets(other) & self.targets(entry):
+            if not other or not self.standing(other) & self.standing(entry):
                 continue
 
             def words():
@@ -647,7 +639,7 @@ class Judge:
     def check_progress(self, told):
         """On one disk, a final state stays and receipts only advance."""
         def compare(before, event, account):
-            if before["state"] in ("accepted", "expired", "cancelled"):
+            if before["state"] in ("accepted", "expired"):
                 self.expect(
                     account["state"] == before["state"], "final_state_stays", event,
                     lambda: f"{before['summary']!r}, then {account['summary']!r}"
@@ -771,7 +763,11 @@ class Judge:
                             receipt.get("reason") in (None, f"r{target}-{index}"), "receipt_is_true", event, words)
             if state != "unknown" and entry:
                 self.expect(
-                    (state == "cancelled") != (target in self.targets(entry)), "receipt_fits_entry", event, words
+                    target in self.targets(entry)
+                    # A receipt of delivery can come before its console has judged the entry. After that, see
+                    # loser_is_told.
+                    and (state == "delivered" or (state == "cancelled") == (target in self.superseded[entry["index"]])),
+                    "receipt_fits_entry", event, words
                 )
             if state in ("delivered", "done", "failed") and target not in changed and target in lacked:
                 after = lacked[target][bisect.bisect(lacked[target], (event["t"],)):][:1]
@@ -805,7 +801,8 @@ class Judge:
                     ),
                     "false_alarm", event, words
                 )
-                self.expect(status["caught_up"] or caught_up == INF, "caught_up_stays", event, words)
+                is_held_back = node in full and any("disk is failing" in alarm for alarm in status["alarms"])
+                self.expect(status["caught_up"] or caught_up == INF or is_held_back, "caught_up_stays", event, words)
                 if status["caught_up"]:
                     caught_up = min(caught_up, event["t"])
                     self.expect(

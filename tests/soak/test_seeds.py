@@ -8,7 +8,7 @@ import pytest
 
 RULES = {"one_order", "stamp_order", "delivered_once", "applies_is_proven", "expired_unless_live",
          "before_unless_after", "waiting_command_passes_for_new", "old_entry_passes_for_new",
-         "new_entry_passes_for_old"}
+         "new_entry_passes_for_old", "unknown_without_cause", "loser_is_told"}
 
 
 @pytest.mark.parametrize("seed", [910010, 940002])
@@ -17,5 +17,3 @@ def test_the_log_and_its_dating_are_true(emberline, repository, seed):
     result = subprocess.run(command, cwd=repository, capture_output=True, text=True)
     assert "HELD:" in result.stdout or "BROKEN:" in result.stdout, result.stdout + result.stderr
     assert not RULES & set(re.findall(r"broken (\w+),", result.stdout)), result.stdout
-    if "unknown_without_cause" in result.stdout:
-        pytest.xfail("an open bug that only some runs show: see journal/outside-check.md")

@@ -152,7 +152,7 @@ TEST_F(StoreTest, NamesBothFormatsWhenTheFolderHasAnother) {
     fs::create_directories(folder);
     Database::create(folder / "node.db", [](Database& database) { database.put_seal({.format = 99}); });
     EXPECT_THAT([&] { open(); },
-                is_refused_with("disk format 99, and this version of emberline uses format 5"));
+                is_refused_with("disk format 99, and this version of emberline uses format 6"));
 }
 
 TEST_F(StoreTest, SyncsEveryWriteAndReportsAFailedSync) {

@@ -6,6 +6,8 @@
 
 #include <iostream>
 
+#include "support/scene.h"
+
 namespace emberline {
 
 // Runs expectations that state the promise, and that a known bug breaks. The test fails once they all hold,
@@ -23,7 +25,7 @@ void expect_open_bug(const Expectations& expectations) {
             return;
         }
     }
-    ADD_FAILURE() << "The bug did not show. If it is fixed, make this a plain test and drop its known issue.";
+    miss_scene("The bug did not show. If it is fixed, make this a plain test and drop its known issue.");
 }
 
 }  // namespace emberline

@@ -1,6 +1,6 @@
 #include "airlink/link/messages.h"
 
-#include "airlink/plain_codec.h"
+#include "core/base/plain_codec.h"
 
 namespace emberline::airlink {
 

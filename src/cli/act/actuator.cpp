@@ -6,7 +6,10 @@
 #include <nlohmann/json.hpp>
 #include <utility>
 
+#include "cli/act/program_runner.h"
 #include "cli/operate/node_target.h"
+#include "core/base/short_text.h"
+#include "daemon/words/instruction.h"
 
 namespace emberline::act {
 namespace {
@@ -19,6 +22,8 @@ constexpr double event_late_default_s = 2;
 constexpr double poll_s = 0.2;
 constexpr double close_poll_s = 0.05;
 constexpr double idle_s = 5;
+constexpr double sensing_gap_s = 2;
+constexpr double starting_s = 2;  // a program that cannot start its event has ended by then
 constexpr double call_min_s = 2;
 constexpr double call_max_s = 30;
 constexpr double clock_speed_max = 20;  // of a node on a simulated medium, over this process's
@@ -50,43 +55,21 @@ bool only_lacks(const NodeView& view, LogIndex index) {
     return index < view.first_index || (index > view.delivered && !view.is_caught_up);
 }
 
-// A successor gives a command a new cursor, and cannot prove it. This unit has seen its proof.
-const Pending* inherited_copy(const Pending& command, const NodeView& view, std::span<const Pending> news) {
-    const auto copy = std::ranges::find(news, command.index, &Pending::index);
-    return command.index <= view.inherited && copy != news.end() && copy->payload == command.payload
-               ? &*copy
-               : nullptr;
-}
-
-// Of what a successor inherits, nothing has an age or a report, and a long command has no proof. So only a
-// safe position that nothing follows is taken up, which is right whatever the unit has done before.
-void trust_last_inherited(std::span<Pending> news, const Topic& topic) {
-    const auto last = std::find_if(news.rbegin(), news.rend(), [](const Pending& command) {
-        return command.seen.is_inherited && command.request.fault.empty();
-    });
-    if (last != news.rend() && !topic.once && !topic.safe.empty() && last->request.action == topic.safe &&
-        last->seen.was_signed && last->seen.expiry == Expiry::live) {
-        last->seen.is_proven = last->seen.applies = true;
-    }
-}
-
 }  // namespace
 
 Actuator::Actuator(Topic topic, std::optional<double> late_max_s, TopicState saved, Surroundings surroundings)
     : around_(std::move(surroundings)),
-      node_([this](const std::string& method, const std::string& target) {
-          return around_.node(method, target, call_limit_s());
+      node_([this](const std::string& method, const std::string& target, const LineHandler& on_line) {
+          return around_.node(method, target, call_limit_s(), on_line);
       }),
-      reporter_(node_, around_.now_s),
+      reporter_(node_, around_.now_s, around_.sense != nullptr),
       state_(std::move(saved)),
       late_max_s_(late_max_s),
-      situation_{
-          .once = topic.once, .now_s = around_.now_s(), .started_s = around_.now_s(), .boot = around_.boot},
+      situation_{.once = topic.once, .now_s = around_.now_s(), .boot = around_.boot},
       interrupted_(state_.begun),
       is_new_(state_.unit == no_node),
       cursor_(state_.cursors.empty() ? "" : state_.cursors.back()) {
     state_.topic = std::move(topic);
-    state_.program = around_.program;
     if (std::exchange(state_.boot, around_.boot) != around_.boot || state_.topic.once) {
         state_.position = unknown_position;
     }
@@ -115,15 +98,23 @@ double Actuator::step() {
     }
     const std::optional<Pending> chosen = settle();
     const bool has_moved = chosen && try_move(*chosen);
-    save();
     const auto until_start_s = [&] { return situation_.now_s + next_start_s_ - around_.now_s(); };
-    if (situation_.is_caught_up) {
+    if (around_.sense && !chosen && !is_move_near_ && until_start_s() > idle_s &&
+        around_.now_s() - sensed_s_ >= sensing_gap_s) {
+        state_.position = around_.sense();
+        sensed_s_ = around_.now_s();
+    }
+    const bool tests = !tests_.empty() && !chosen && !is_undecided_ && situation_.is_caught_up &&
+                       until_start_s() > state_.topic.timeout_s + idle_s;
+    if (tests) {
+        answer_tests();
+    }
+    save();
+    if (situation_.is_caught_up && !tests) {
         // Reports wait for the card, and must not make a move late.
         const double allowed_s = std::min(reporting_s, until_start_s() - 2 * saves_ahead * save_s_);
-        ask_node([&] {
-            reporter_.pay(state_, other_topics(), is_move_near_ && !has_moved ? 0 : allowed_s,
-                          situation_.slowdown);
-        });
+        ask_node(
+            [&] { reporter_.pay(state_, is_move_near_ && !has_moved ? 0 : allowed_s, situation_.slowdown); });
         save();
     }
     if (failure_) {
@@ -131,9 +122,9 @@ double Actuator::step() {
     }
     const bool is_busy = is_undecided_ || !situation_.is_caught_up || !state_.owed.empty();
     const double left_s = std::max(until_start_s(), 0.0);
-    return chosen ? 0
-                  : std::min(left_s,
-                             std::clamp(left_s / clock_speed_max, close_poll_s, is_busy ? poll_s : idle_s));
+    return chosen || tests ? 0
+                           : std::min(left_s, std::clamp(left_s / clock_speed_max, close_poll_s,
+                                                         is_busy ? poll_s : idle_s));
 }
 
 void Actuator::ask_node(const std::function<void()>& requests) {
@@ -170,26 +161,14 @@ void Actuator::look() {
     ask_node([&] {
         const double began_s = around_.now_s();
         const NodeView view = view_node(node_);
-        serve(view.id);
-        if (view.delivered < view.inherited) {
-            throw CommandFailure(ExitCode::undecided,
-                                 "the node has yet to get the log that its mesh inherits");
-        }
+        serve(view);
         gather_evidence(view);
-        Inbox inbox{node_, view, state_.topic};
-        // What seems a former name may be a topic that has yet to start.
-        for (OtherTopic& other : around_.other_topics()) {
-            if (other.is_running || other.state.companions.contains(state_.topic.name)) {
-                state_.companions.insert(other.state.topic.name);
-            }
-            inbox.others.push_back(std::move(other.state));
-        }
+        const Inbox inbox{node_, view, state_.topic};
         InboxReading reading = read_on(inbox);
         node_passed_s_ = node_clock_s_ && reading.run == node_run_ ? reading.clock_s - *node_clock_s_ : 0;
         node_clock_s_ = reading.clock_s;
         read_again(inbox, reading);
         drop_known(reading.commands);
-        trust_last_inherited(reading.commands, state_.topic);
         look_back(inbox, reading.commands);
         look_past_former_move(inbox, reading.commands);
         note_situation(view, reading, began_s);
@@ -218,14 +197,17 @@ void Actuator::look() {
 }
 
 // Another unit's cursor has passed this one's commands by, and its last move was not meant for this place.
-void Actuator::serve(NodeId unit) {
-    if (state_.unit != no_node && state_.unit != unit) {
-        state_ = {.topic = state_.topic, .program = state_.program, .boot = state_.boot};
+void Actuator::serve(const NodeView& view) {
+    if (state_.unit != no_node && state_.unit != view.id) {
+        state_ = {.topic = state_.topic, .boot = state_.boot, .moves = state_.moves + 1};
         cursor_.clear();
         found_through_.reset();
         is_new_ = true;
     }
-    state_.unit = unit;
+    state_.unit = view.id;
+    if (std::exchange(state_.incident, view.incident) < view.incident) {
+        std::erase_if(state_.commands, [&](const Pending& one) { return one.index <= view.incident; });
+    }
 }
 
 // A relay may take 100 s to notice a cut, so silence does not show that nothing has called a move off. The
@@ -239,7 +221,7 @@ void Actuator::gather_evidence(const NodeView& view) {
         }
         if (state_.topic.once || (view.evidence_age_s && view.evidence_age_s <= late_s)) {
             command.known_at_start = view.newest;
-        } else if (const ApiReply reply = node_("POST", "/v1/renew-evidence"); !reply.ok()) {
+        } else if (const ApiReply reply = node_("POST", "/v1/renew-evidence", {}); !reply.ok()) {
             fail_with(reply);
         }
     }
@@ -283,20 +265,10 @@ bool Actuator::read_again(const Inbox& inbox, const InboxReading& reading, Pendi
     if (is_settled && !state_.has_gone_back) {
         return true;
     }
-    if (has_read_ && !state_.has_gone_back && command.fits_no_topic()) {
-        return inbox.claimants(command.payload).empty();  // a new unit may find thousands
-    }
-    if (const Pending* const copy = inherited_copy(command, inbox.view, reading.commands);
-        copy != nullptr && command.is_safe && !command.moved_in) {
-        command.cursor = copy->cursor;
-    }
     const bool may_read = !command.cursor.empty() && command.index >= inbox.view.first_index;
     const bool is_followed =
         !state_.has_gone_back && (!reading.commands.empty() || command.index < state_.commands.back().index);
     if (auto again = may_read ? inbox.read_again(command, is_followed) : std::nullopt) {
-        if (command.index <= inbox.view.inherited && command.seen.applies) {
-            again->seen.is_proven = again->seen.applies = true;
-        }
         renew(command, std::move(*again));
         return true;
     }
@@ -395,7 +367,7 @@ std::vector<Pending> Actuator::to_judge_again(std::vector<Pending> passed) const
             break;
         }
         // One that was refused stays so, and keeps its effect on those before it.
-        command.seen.failed_before |= !is_safe(command);
+        command.seen.was_refused |= !is_safe(command);
         command.seen.applies &= !has_failed || was_overtaken || !is_safe(command);
         found.push_back(command);
         through_safe = is_safe(command) ? found.size() : through_safe;
@@ -416,14 +388,14 @@ void Actuator::renew(Pending& command, Pending again) const {
         again.seen.since_stamp_min_s = std::max(
             again.seen.since_stamp_min_s, before.since_stamp_s.value_or(before.since_stamp_min_s) + passed_s);
     }
-    // A report that its file knows nothing of is its own only if the card was full. Nor would another topic
-    // have saved its failure then.
-    if (has_read_ || again.seen.has_partner_failed ||
-        (again.seen.reported == Outcome::done && again.until_start_s() > 0)) {
+    // A report that its file knows nothing of is its own only if the card was full.
+    if (has_read_ || (again.seen.reported == Outcome::done && again.until_start_s() > 0)) {
         again.seen.reported = before.reported;
     }
-    command.request = std::move(again.request);
-    command.partners = std::move(again.partners);
+    // What an earlier release has understood stays so.
+    if (again.seen.has_span || !command.request.fault.empty()) {
+        command.request = std::move(again.request);
+    }
     command.seen = again.seen;
 }
 
@@ -458,14 +430,17 @@ void Actuator::note_situation(const NodeView& view, const InboxReading& reading,
 }
 
 bool Actuator::may_have_happened(const Pending& event, bool was_found) const {
-    // A "stop" begins nothing, so a new unit runs it whatever the old one did.
-    const bool only_stops = is_safe(event) && event.request.action == "stop";
-    const bool lacks_record = state_.was_lost || (is_new_ && event.seen.before_installation && !only_stops);
-    return event.cursor == interrupted_ || (event.seen.is_surely_before_installation && !is_safe(event)) ||
-           (lacks_record && was_found);
+    const bool lacks_record = state_.was_lost || (is_new_ && event.seen.before_installation);
+    return event.cursor == interrupted_ || (lacks_record && was_found);
 }
 
 void Actuator::take_in(std::vector<Pending> commands) {
+    std::erase_if(commands, [&](const Pending& command) {
+        if (command.request.is_test && command.seen.applies && !command.seen.reported) {
+            tests_.push_back(command.cursor);
+        }
+        return command.request.is_test;
+    });
     const auto is_reported = [](const Pending& command) { return command.seen.reported.has_value(); };
     state_.was_lost |= is_new_ && std::ranges::any_of(commands, is_reported);
     const auto was_found = [&](const Pending& command) {
@@ -493,9 +468,6 @@ void Actuator::take_in(std::vector<Pending> commands) {
             (is_early || (state_.topic.once && command.is_safe && !command.may_have_happened))) {
             command.seen.reported.reset();
         }
-        if (is_early && !command.partners.empty()) {
-            command.seen.reported.reset();  // whatever had called it off here would do so again
-        }
         // A move that could not be saved left nothing in the file.
         if (!has_read_ && !command.moved_in && command.seen.applies && command.request.fault.empty() &&
             command.late_s().value_or(0) >= 0) {
@@ -519,8 +491,8 @@ void Actuator::note_times(Pending& command) const {
     }
     if (command.is_safe) {
         // It may have been waiting for its start at the unit that this one replaces.
-        const bool was_waiting = command.request.start_s && command.seen.before_installation &&
-                                 situation_.is_caught_up && !command.seen.failed_before;
+        const bool was_waiting =
+            command.request.start_s && command.seen.before_installation && situation_.is_caught_up;
         command.is_timely |= command.seen.came_in_time || was_waiting;
     }
     // In doubt, a safe one counts as having come in time.
@@ -528,7 +500,30 @@ void Actuator::note_times(Pending& command) const {
                                                                  command.is_safe && situation_.is_caught_up);
 }
 
+// A call-off is no move, so the position in force stays.
+void Actuator::obey_call_offs() {
+    std::vector<Pending> kept;
+    for (Pending& command : state_.commands) {
+        if (command.request.action != call_off_action || !command.seen.applies) {
+            kept.push_back(std::move(command));
+            continue;
+        }
+        for (Pending& earlier : kept) {
+            if (!earlier.moved_in && earlier.seen.reported != Outcome::done &&
+                remark_in(earlier.payload) == remark_in(command.payload)) {
+                earlier.request.fault = earlier.may_have_happened ? "interrupted" : "called off";
+            }
+        }
+        record(command, "");
+        if (!command.seen.reported) {
+            owe(state_, {{command.cursor, true}});
+        }
+    }
+    state_.commands = std::move(kept);
+}
+
 std::optional<Pending> Actuator::settle() {
+    obey_call_offs();
     const std::vector<Fate> fates = decide(state_.commands, situation_);
     std::optional<Pending> chosen;
     std::vector<Pending> kept;
@@ -546,8 +541,11 @@ std::optional<Pending> Actuator::settle() {
             if (command.seen.precedes_skipped) {  // its node takes no report on it
                 around_.raise_event(fmt::format("dropped command {}", command.index));
             }
-            // A unit that this one replaces may have carried out those from before its installation.
-            if (!command.seen.before_installation && !command.seen.reported) {
+            // A unit that this one replaces may have carried out those from before its installation. Only
+            // the last is what a crew still wants of this one.
+            const bool is_wanted =
+                fate == fates.end() && command.seen.applies && command.request.fault.empty();
+            if ((!command.seen.before_installation || is_wanted) && !command.seen.reported) {
                 reports.push_back({command.cursor, false, reason});
             }
         }
@@ -591,6 +589,7 @@ void Actuator::plan_for(Pending& command, Fate::Kind kind) {
 bool Actuator::try_move(const Pending& command) {
     const NodeId unit = state_.unit;
     const std::string position = std::exchange(state_.position, unknown_position);
+    state_.moves += state_.topic.once ? 0 : 1;
     if (state_.topic.once && command.is_safe) {
         std::ranges::find(state_.commands, command.cursor, &Pending::cursor)->may_have_happened = true;
     }
@@ -603,7 +602,7 @@ bool Actuator::try_move(const Pending& command) {
         return false;
     }
     if (situation_.is_caught_up) {
-        ask_node([&] { reporter_.tell_position(state_, other_topics()); });
+        ask_node([&] { reporter_.tell_position(state_); });
     }
     // Any request or write may have taken long. A safe action yields to no later command, or a stream of them
     // would starve it.
@@ -618,18 +617,82 @@ bool Actuator::try_move(const Pending& command) {
     return true;
 }
 
+// An event is done once it has started, however long it lasts and whatever ends it.
 void Actuator::move(const Pending& command) {
     around_.note(command.moved_in ? "once more: " + command.request.action
                                   : fmt::format("entry {}: {}", command.index, command.payload));
     const NodeId unit = state_.unit;
-    const auto is_it = [&](const Pending& one) { return one.cursor == command.cursor; };
+    const double began_s = around_.now_s();
+    const bool may_last = state_.topic.once && !command.is_safe;
+    bool has_started = false;
     situation_.safe_due_since_s.reset();
-    const std::string failure = around_.run(command, [&] { return must_stop(command); });
+    std::string failure = around_.run(command, [&] {
+        const bool stops = must_stop(command);
+        if (may_last && state_.unit == unit && around_.now_s() - began_s >= starting_s) {
+            if (!std::exchange(has_started, true)) {
+                note_move(command, "");
+                save();
+            }
+            if (!stops && situation_.is_caught_up && !state_.owed.empty()) {
+                ask_node([&] { reporter_.pay(state_, poll_s, situation_.slowdown); });
+            }
+        }
+        return stops;
+    });
+    failure = may_last && failure == stopped ? "" : failure;
+    if (around_.sense) {
+        failure = await_position(command, began_s, std::move(failure));
+    }
     if (state_.unit != unit) {
         return;
     }
-    state_.position = failure.empty() && !state_.topic.once ? state_.topic.as_declared(command.request.action)
-                                                            : unknown_position;
+    if (!around_.sense) {
+        const bool is_there = failure.empty() && !state_.topic.once;
+        state_.position = is_there ? state_.topic.as_declared(command.request.action) : unknown_position;
+    }
+    if (!has_started) {
+        note_move(command, failure);
+    } else if (!failure.empty()) {
+        around_.note(fmt::format("entry {}: {}", command.index, failure));
+        around_.raise_event(failure);
+    }
+}
+
+// One run answers all that have come. It gives way to any new command.
+void Actuator::answer_tests() {
+    const std::vector<std::string> tests = std::exchange(tests_, {});
+    const auto has_news = [this, known = situation_.delivered] {
+        failure_ = nullptr;
+        look();
+        return !state_.commands.empty() && state_.commands.back().index > known;
+    };
+    const std::string failure = around_.test ? around_.test(has_news) : "has no test";
+    if (around_.test && !failure.empty() && failure != stopped) {
+        const std::string text = state_.topic.word() + " failed its test";
+        around_.raise_event(short_text_fault(text) ? "failed its test" : text);
+    }
+    for (const std::string& cursor : tests) {
+        owe(state_, {{cursor, failure.empty(), failure == stopped ? "busy" : failure}});
+    }
+}
+
+// A motor may run on after its program has ended. A safe action does not wait for that.
+std::string Actuator::await_position(const Pending& command, double began_s, std::string failure) {
+    const std::string& action = command.request.action;
+    state_.position = around_.sense();
+    for (; failure.empty() && !action.empty() && !is_result_of(state_.position, action);
+         state_.position = around_.sense()) {
+        std::ignore = must_stop(command);
+        if (around_.now_s() - began_s >= state_.topic.timeout_s || situation_.safe_due_since_s) {
+            const std::string reason = "sensor says " + state_.position;
+            return short_text_fault(reason) ? "sensor disagrees" : reason;
+        }
+    }
+    return failure;
+}
+
+void Actuator::note_move(const Pending& command, const std::string& failure) {
+    const auto is_it = [&](const Pending& one) { return one.cursor == command.cursor; };
     if (const auto kept = std::ranges::find_if(state_.commands, is_it); kept != state_.commands.end()) {
         kept->moved_in = around_.boot;
         kept->may_be_outdated = false;
@@ -641,7 +704,7 @@ void Actuator::move(const Pending& command) {
     }
     record(command, failure, command.is_safe);
     if (!command.moved_in && !command.seen.reported) {
-        owe(state_, {{command.cursor, failure.empty(), failure, command.partners}});
+        owe(state_, {{command.cursor, failure.empty(), failure}});
     }
 }
 
@@ -691,16 +754,6 @@ bool Actuator::save() {
 
 bool Actuator::is_safe(const Pending& command) const {
     return !state_.topic.safe.empty() && command.request.action == state_.topic.safe;
-}
-
-// The file of one that no longer runs may be this topic's, under a former name.
-std::vector<OtherTopic> Actuator::other_topics() const {
-    std::vector<OtherTopic> others = around_.other_topics();
-    std::erase_if(others, [&](const OtherTopic& other) {
-        return !other.is_running && !state_.companions.contains(other.state.topic.name) &&
-               other.state.topic.actions == state_.topic.actions && other.state.program == state_.program;
-    });
-    return others;
 }
 
 }  // namespace emberline::act

@@ -8,16 +8,18 @@ namespace emberline::act {
 
 // All that an Actuator touches.
 struct Surroundings {
-    std::function<ApiReply(const std::string& method, const std::string& target, double most_s)> node;
+    std::function<ApiReply(const std::string& method, const std::string& target, double most_s,
+                           const LineHandler& on_line)>
+        node;
     // Gives the reason for a failure, or nothing. It keeps asking whether to stop.
     std::function<std::string(const Pending&, const std::function<bool()>& must_stop)> run;
     std::function<bool(std::string_view text)> save;
-    std::function<std::vector<OtherTopic>()> other_topics;
     std::function<double()> now_s;
     std::function<void(const std::string&)> note;
     std::function<void(const std::string&)> raise_event;
-    std::string boot;     // names this boot of the machine
-    std::string program;  // as in TopicState
+    std::string boot;                    // names this boot of the machine
+    std::function<std::string()> sense;  // gives the true position. Empty with no sensor
+    std::function<std::string(const std::function<bool()>& must_stop)> test;  // as `run`. Empty with none
 };
 
 // Carries out one topic's commands at one unit. It gathers what decide() needs, and does what that says.
@@ -37,7 +39,7 @@ private:
     void ask_node(const std::function<void()>& requests);
     [[nodiscard]] double call_limit_s() const;
     void look();
-    void serve(NodeId unit);
+    void serve(const NodeView& view);
     [[nodiscard]] InboxReading read_on(const Inbox& inbox);
     void retry_failed_safe_move();
     void read_again(const Inbox& inbox, const InboxReading& reading);
@@ -58,16 +60,20 @@ private:
     void note_times(Pending& command) const;
     void gather_evidence(const NodeView& view);
 
+    void obey_call_offs();
     // Decides, and drops the commands that have ended. Gives the one to move.
     [[nodiscard]] std::optional<Pending> settle();
     void plan_for(Pending& command, Fate::Kind kind);
     [[nodiscard]] bool try_move(const Pending& command);
     void move(const Pending& command);
+    void answer_tests();
+    // Gives the reason for a failure, or nothing.
+    [[nodiscard]] std::string await_position(const Pending& command, double began_s, std::string failure);
+    void note_move(const Pending& command, const std::string& failure);
     [[nodiscard]] bool must_stop(const Pending& running);
     void record(const Pending& command, const std::string& failure, bool may_count_again = false);
     bool save();
     [[nodiscard]] bool is_safe(const Pending& command) const;
-    [[nodiscard]] std::vector<OtherTopic> other_topics() const;
 
     Surroundings around_;
     NodeCall node_;
@@ -76,15 +82,17 @@ private:
     std::optional<double> late_max_s_;  // nothing for the default
     Situation situation_;
     std::exception_ptr failure_;
-    std::string interrupted_;  // what `begun` was at the start
-    bool is_new_;              // it had no file, and has yet to read to the log's end
-    bool has_read_ = false;    // to the log's end
-    std::string cursor_;       // past the saved one only by entries that mean nothing here
+    std::string interrupted_;         // what `begun` was at the start
+    bool is_new_;                     // it had no file, and has yet to read to the log's end
+    bool has_read_ = false;           // to the log's end
+    std::string cursor_;              // past the saved one only by entries that mean nothing here
+    std::vector<std::string> tests_;  // the cursors of those that are still to answer
     std::string node_run_;
     std::optional<double> node_clock_s_;  // at the last look. On a simulated medium it is the faster one
     double node_passed_s_ = 0;
     std::optional<LogIndex> found_through_;  // what the log held when this process or its node started
     double save_s_ = 0;                      // the longest that a save has taken
+    double sensed_s_ = -std::numeric_limits<double>::infinity();
     // Of the last decision.
     double next_start_s_ = 0;  // from then
     bool is_undecided_ = false;

@@ -6,9 +6,9 @@ namespace emberline::act {
 namespace {
 
 constexpr const char* too_old = "too old";
+constexpr const char* undecided = "cannot tell if it applies";
 constexpr const char* interrupted = "interrupted";
-// A new unit's topics are set up one after the other, perhaps by hand.
-constexpr double setting_up_s = 600;
+constexpr const char* before_installation = "older than this unit";
 
 // What a command is worth by itself.
 struct Ruling {
@@ -32,9 +32,7 @@ struct Later {
     bool has_move = false;
     std::optional<double> calling_off_s;  // the earliest stamp of one that calls a waiting unsafe one off
     bool has_untold_safe_start = false;
-    // Of the refused unsafe ones.
-    bool has_prompt_refusal = false;
-    std::optional<double> refused_age_s;
+    bool may_have_moved = false;  // at the unit that this one replaces
 };
 
 bool has_lasted(std::optional<double> since_s, double length_s, const Situation& now) {
@@ -47,12 +45,6 @@ bool has_moved(const Pending& command) {
 
 bool is_due(const Pending& command) {
     return has_moved(command) || command.until_start_s() <= 0;
-}
-
-bool may_await_its_topic(const Pending& command, const Situation& now) {
-    const double wait_s = command.seen.before_installation && command.was_found ? setting_up_s : settle_s;
-    return command.fits_no_topic() &&
-           now.now_s - (command.was_found ? command.first_seen_s : now.started_s) < wait_s;
 }
 
 Ruling rule_on_expiry(Expiry expiry) {
@@ -85,11 +77,12 @@ Ruling rule_on_time(const Pending& command, const Situation& now) {
 }
 
 Ruling rule_on_unsafe(const Pending& command, const Situation& now) {
-    // While this process runs, a failure that it does not know of is another topic's.
-    const bool has_failed =
-        command.seen.reported == Outcome::failed && (command.partners.empty() || command.was_found);
-    if ((has_failed || command.seen.failed_before) && !command.moved_in) {
+    if ((command.seen.reported == Outcome::failed || command.seen.was_refused) && !command.moved_in) {
         return {Ruling::Kind::refused, "failed before"};
+    }
+    // The unit that this one replaces may have refused it, which no log shows.
+    if (command.seen.before_installation && !has_moved(command)) {
+        return {Ruling::Kind::refused, before_installation};
     }
     if (!command.moved_in && command.seen.waited_s.value_or(now.within_s) >= now.within_s) {
         return {Ruling::Kind::refused, too_old};
@@ -97,10 +90,29 @@ Ruling rule_on_unsafe(const Pending& command, const Situation& now) {
     if (command.index <= now.off_roster) {
         return {Ruling::Kind::refused, "off the roster since"};
     }
+    if (command.seen.awaits_repair) {
+        return {Ruling::Kind::doubtful, undecided};
+    }
     const Ruling ruling = rule_on_time(command, now);
     return ruling.kind == Ruling::Kind::good && now.once && command.may_have_happened
                ? Ruling{Ruling::Kind::refused, interrupted}
                : ruling;
+}
+
+Ruling rule_on_safe(const Pending& command, const Situation& now) {
+    if (command.seen.awaits_repair && !has_lasted(command.first_seen_s, settle_s, now)) {
+        return {Ruling::Kind::doubtful, undecided};
+    }
+    const bool came_late =
+        command.seen.expiry == Expiry::expired && !command.is_timely && !has_moved(command);
+    if (came_late) {
+        return {Ruling::Kind::unusable, too_old};
+    }
+    if (!command.may_have_happened || !is_due(command)) {
+        return {};
+    }
+    const bool may_be_history = command.seen.before_installation && !now.is_caught_up;
+    return {may_be_history ? Ruling::Kind::doubtful : Ruling::Kind::refused, interrupted};
 }
 
 Ruling rule_on(const Pending& command, const Later& later, const Situation& now) {
@@ -115,20 +127,14 @@ Ruling rule_on(const Pending& command, const Later& later, const Situation& now)
     if (!command.request.fault.empty()) {
         return {Ruling::Kind::unusable, command.request.fault};
     }
-    if (!command.seen.applies) {
-        return {Ruling::Kind::unusable, "cannot tell if it applies"};
+    if (!command.seen.applies && !command.seen.awaits_repair) {
+        return {Ruling::Kind::unusable, undecided};
     }
     if (command.seen.precedes_skipped) {
         return {Ruling::Kind::unusable, "a later command was skipped"};
     }
     if (command.is_safe) {
-        const bool came_late =
-            command.seen.expiry == Expiry::expired && !command.is_timely && !has_moved(command);
-        if (came_late) {
-            return {Ruling::Kind::unusable, too_old};
-        }
-        return command.may_have_happened && is_due(command) ? Ruling{Ruling::Kind::refused, interrupted}
-                                                            : Ruling{};
+        return rule_on_safe(command, now);
     }
     Ruling ruling = rule_on_unsafe(command, now);
     if (ruling.kind == Ruling::Kind::good && later.has_untold_safe_start && is_due(command)) {
@@ -165,11 +171,6 @@ bool may_move_safely(const Pending& command, const Later& later, const Situation
 }
 
 bool may_move_unsafely(const Pending& command, const Situation& now) {
-    // The mesh may remember that an earlier unit refused it.
-    if (command.seen.before_installation && command.was_found && !now.once && !command.moved_in &&
-        !has_lasted(command.since_s, settle_s, now)) {
-        return false;
-    }
     if (has_moved(command) || !command.late_s()) {
         return is_last_word(command, now);
     }
@@ -191,11 +192,7 @@ bool is_superseded(const Pending& command, const Later& later) {
         return true;
     }
     if (command.is_safe) {
-        // One that waited at its console may have been given before this, and meanwhile another console had
-        // the last word. A refusal never undoes a safe move that was made.
-        return !has_moved(command) &&
-               (later.has_prompt_refusal ||
-                (later.refused_age_s && command.seen.age_min_s > *later.refused_age_s));
+        return later.may_have_moved && !has_moved(command);
     }
     return later.bars_unsafe || was_called_off(command, later);
 }
@@ -230,7 +227,7 @@ Fate fate_of(const Pending& command, const Ruling& ruling, const Later& later, c
 }
 
 void add(Later& later, const Pending& command, const Ruling& ruling, const Fate& fate, const Situation& now) {
-    if (now.once && command.fits_no_topic()) {
+    if (now.once && !command.request.has_topic) {
         return;  // a siren that stays silent is the worse failure
     }
     const bool is_unusable = ruling.kind == Ruling::Kind::unusable;
@@ -250,41 +247,19 @@ void add(Later& later, const Pending& command, const Ruling& ruling, const Fate&
     if (fate.kind == Fate::Kind::move || fate.kind == Fate::Kind::held) {
         later.is_wanted = true;
         later.is_safe_sure |= command.is_safe && command.is_timely;
-    } else if (fate.kind == Fate::Kind::failed && !command.is_safe && !is_unusable &&
-               ruling.kind != Ruling::Kind::doubtful) {
-        const Sighting& seen = command.seen;
-        later.has_prompt_refusal |= seen.waited_s && *seen.waited_s <= settle_s * now.slowdown;
-        if (seen.age_max_s) {
-            later.refused_age_s = std::min(later.refused_age_s.value_or(*seen.age_max_s), *seen.age_max_s);
-        }
     }
-}
-
-std::vector<Fate> fates_if(bool do_topics_appear, std::span<const Pending> commands, const Situation& now) {
-    std::vector<Fate> fates(commands.size());
-    Later later;
-    for (std::size_t place = commands.size(); place-- > 0;) {
-        const Pending& command = commands[place];
-        const bool awaits_topic = !later.has_moved && may_await_its_topic(command, now);
-        const Ruling ruling = rule_on(command, later, now);
-        const Fate fate = fate_of(command, ruling, later, now);
-        if (!awaits_topic || !do_topics_appear) {
-            add(later, command, ruling, fate, now);
-        }
-        fates[place] = awaits_topic ? Fate{Fate::Kind::doubted} : fate;
-    }
-    return fates;
+    later.may_have_moved |= !command.is_safe && !is_unusable && command.seen.before_installation;
 }
 
 }  // namespace
 
 std::vector<Fate> decide(std::span<const Pending> commands, const Situation& now) {
-    std::vector<Fate> fates = fates_if(false, commands, now);
-    const std::vector<Fate> hopes = fates_if(true, commands, now);
-    for (std::size_t place = 0; place < fates.size(); ++place) {
-        if (fates[place].has_ended() && !hopes[place].has_ended()) {
-            fates[place] = {Fate::Kind::doubted};
-        }
+    std::vector<Fate> fates(commands.size());
+    Later later;
+    for (std::size_t place = commands.size(); place-- > 0;) {
+        const Ruling ruling = rule_on(commands[place], later, now);
+        fates[place] = fate_of(commands[place], ruling, later, now);
+        add(later, commands[place], ruling, fates[place], now);
     }
     return fates;
 }

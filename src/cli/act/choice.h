@@ -20,7 +20,6 @@ struct Situation {
     int slowdown = 1;
 
     double now_s = 0;
-    double started_s = 0;  // this process
     std::string boot;
     std::optional<double> safe_due_since_s;  // a safe move has been outstanding since then
 

@@ -7,6 +7,7 @@
 
 #include "cli/operate/node_target.h"
 #include "core/base/names.h"
+#include "core/service/receipt/former_failures.h"
 #include "daemon/api/log_line.h"
 #include "daemon/http/url.h"
 
@@ -20,16 +21,11 @@ std::optional<T> field_of(const Json& document, const char* key) {
     return document.at(key).is_null() ? std::nullopt : std::optional<T>{document.at(key).get<T>()};
 }
 
-std::vector<Json> lines_of(const ApiReply& reply) {
+Json answer_in(const ApiReply& reply) {
     if (!reply.ok()) {
         fail_with(reply);
     }
-    std::vector<Json> lines;
-    std::istringstream body{reply.body};
-    for (std::string line; std::getline(body, line);) {
-        lines.push_back(Json::parse(line));
-    }
-    return lines;
+    return Json::parse(reply.body);
 }
 
 // A node that has caught up has all that it ever gave, so it is never just behind a cursor.
@@ -52,16 +48,14 @@ double since_stamp_min_of(const Json& entry) {
 
 Sighting sighting_of(const Json& entry, const NodeView& view) {
     const Stamp stamp = entry.at("stamp");
-    const bool is_inherited = entry.at("index") <= view.inherited;
     // One that only waited at its console meanwhile has reached no earlier unit.
-    const bool is_later = view.installed && stamp > *view.installed && !is_inherited;
+    const bool is_later = view.installed && stamp > *view.installed;
     Sighting seen{
         .is_proven = entry.at("authenticated"),
         .awaits_proof = entry.value("awaits_proof", false),
-        .is_inherited = is_inherited,
-        .was_signed = is_inherited && entry.at("verdict") == "unproven" &&
-                      (entry.at("proof") == "signature" || entry.at("proof") == "in_pack"),
         .applies = entry.at("verdict") == "applies" && entry.at("authenticated") == true,
+        .awaits_repair = entry.at("verdict") == "unknown" && entry.value("may_be_superseded", false) &&
+                         view.first_index == 1 && entry.at("if_quiet_since").is_null(),
         .expiry =
             from_name<Expiry>(entry.at("expiry").get<std::string>(), expiry_names).value_or(Expiry::unknown),
         .age_min_s = entry.at("age_min_s"),
@@ -71,10 +65,9 @@ Sighting sighting_of(const Json& entry, const NodeView& view) {
         .since_stamp_s = field_of<double>(entry, "since_stamp_s"),
         .since_stamp_min_s = since_stamp_min_of(entry),
         .expires_after_s = field_of<double>(entry, "expires_after_s"),
+        .has_span = !entry.at("span").is_null(),
         .came_in_time = entry.value("came_in_time", false),
-        .before_installation = !is_later && entry.at("before_installation") == true,
-        .is_surely_before_installation = !is_later && entry.at("vs_installation") == "before",
-        .failed_before = !is_later && entry.value("failed_before", false)};
+        .before_installation = !is_later && entry.at("before_installation") == true};
     if (entry.contains("reported")) {
         seen.reported = entry.at("reported") == "done" ? Outcome::done : Outcome::failed;
     }
@@ -87,39 +80,83 @@ std::optional<Pending> pending_of(const Json& entry, const Inbox& inbox) {
         verdict != "applies" && verdict != "unknown" && verdict != "unproven") {
         return std::nullopt;
     }
-    const Bytes bytes = from_base64(entry.at("payload_base64"));
-    Pending command{.index = entry.at("index"),
-                    .cursor = entry.at("cursor"),
-                    .payload = {bytes.begin(), bytes.end()},
-                    .seen = sighting_of(entry, inbox.view)};
-    const std::vector<std::string> names{
-        std::to_string(fmt::underlying(inbox.view.id)),
-        entry.contains("own_name") ? field_of<std::string>(entry, "own_name").value_or("") : inbox.view.name};
-    command.partners = inbox.claimants(command.payload);
-    command.seen.has_partner_failed = std::ranges::any_of(
-        inbox.others, [&](const TopicState& other) { return other.was_done(command.cursor) == false; });
-    command.request = read_request(command.payload, inbox.topic, names);
-    if (command.request.claim != Request::Claim::own) {
-        // A zone's command may be for its other members.
-        if (!command.partners.empty() ||
-            is_reached_by_zone(parse_log_line(entry.dump()).entry, inbox.view.id)) {
-            return std::nullopt;
-        }
-        command.request = {.fault = std::string{not_understood}};
+    const Entry read = parse_log_line(entry.dump()).entry;
+    const NodeView& view = inbox.view;
+    const std::string name =
+        entry.contains("own_name") ? field_of<std::string>(entry, "own_name").value_or("") : view.name;
+    std::optional<Request> request = request_of(read, inbox.topic, view.id, name);
+    if (!request || read.index <= view.incident || is_superseded_at(read, view.id)) {
+        return std::nullopt;
     }
-    return command;
+    return Pending{.index = read.index,
+                   .cursor = entry.at("cursor"),
+                   .payload = {read.payload.begin(), read.payload.end()},
+                   .request = std::move(*request),
+                   .seen = sighting_of(entry, view)};
+}
+
+// Nobody is told what became of a command with so many after it. It can still bear on the unit's position,
+// but no more than the next of its sort does.
+void thin_out(std::vector<Pending>& commands, const Topic& topic) {
+    const auto sort_of = [&](const Pending& one) {
+        const Sighting& seen = one.seen;
+        return std::tuple{one.request.action == topic.safe,
+                          one.request.fault.empty(),
+                          one.request.has_topic,
+                          one.request.start_s.has_value(),
+                          seen.is_proven,
+                          seen.applies,
+                          seen.expiry,
+                          seen.came_in_time,
+                          seen.before_installation,
+                          seen.reported};
+    };
+    std::map<decltype(sort_of({})), LogIndex> last;
+    for (const Pending& one : commands) {
+        if (one.until_start_s() <= 0) {
+            last[sort_of(one)] = one.index;
+        }
+    }
+    const LogIndex recent = commands.end()[-std::ptrdiff_t{FormerFailures::kept_max}].index;
+    std::erase_if(commands, [&](const Pending& one) {
+        return one.index < recent && one.until_start_s() <= 0 && one.index < last.at(sort_of(one));
+    });
+}
+
+// Takes the commands of an answer into `reading` as they come, and keeps its last line.
+ApiReply read_lines(const Inbox& inbox, const std::string& target, InboxReading& reading, Json& last) {
+    constexpr std::size_t thinning_step = 512;
+    reading.commands.clear();
+    std::size_t count = 0;
+    const auto take = [&](std::string_view line) {
+        last = Json::parse(line);
+        reading.newest = last.value("index", reading.newest);
+        if (auto pending = last.contains("end") ? std::nullopt : pending_of(last, inbox)) {
+            reading.commands.push_back(std::move(*pending));
+            if (++count % thinning_step == 0 && reading.commands.size() > FormerFailures::kept_max) {
+                thin_out(reading.commands, inbox.topic);
+            }
+        }
+        return true;
+    };
+    const ApiReply reply = inbox.node("GET", target, take);
+    std::istringstream body{reply.ok() ? reply.body : ""};
+    for (std::string line; std::getline(body, line);) {
+        take(line);
+    }
+    return reply;
 }
 
 }  // namespace
 
 NodeView view_node(const NodeCall& node) {
-    const Json status = Json(lines_of(node("GET", "/v1/status"))).at(0);
+    const Json status = answer_in(node("GET", "/v1/status", {}));
     NodeView view{.id = status.at("node"),
                   .name = field_of<std::string>(status, "name").value_or(""),
                   .slowdown = status.at("radio").at("slowdown"),
                   .is_caught_up = status.at("caught_up"),
                   .first_index = status.at("first_index"),
-                  .inherited = status.value("inherited", LogIndex{}),
+                  .incident = status.at("incident_began_at"),
                   .installed = field_of<Stamp>(status, "installed"),
                   .delivered = status.at("delivered"),
                   .newest = status.at("newest_index"),
@@ -136,63 +173,51 @@ NodeView view_node(const NodeCall& node) {
     return view;
 }
 
-std::vector<std::string> Inbox::claimants(std::string_view payload) const {
-    std::vector<std::string> names;
-    for (const TopicState& other : others) {
-        if (read_request(payload, other.topic, {}).claim == Request::Claim::own) {
-            names.push_back(other.topic.name);
-        }
-    }
-    return names;
-}
-
 std::optional<Pending> Inbox::read_again(Pending command, bool is_followed) const {
-    const ApiReply reply = node("GET", "/v1/log?stale=true&limit=1&from=" + url_encoded(command.cursor));
+    const ApiReply reply = node("GET", "/v1/log?stale=true&limit=1&from=" + url_encoded(command.cursor), {});
     if (is_followed && reply.is_refusal("refilling")) {
         Sighting& seen = command.seen;
         seen.since_stamp_s = seen.age_max_s = std::nullopt;
         seen.expiry = seen.expiry == Expiry::expired ? Expiry::expired : Expiry::unknown;
         return command;
     }
-    return is_given_up(reply) ? std::nullopt : pending_of(Json(lines_of(reply)).at(0), *this);
+    return is_given_up(reply) ? std::nullopt : pending_of(answer_in(reply), *this);
 }
 
 std::optional<InboxReading> Inbox::read_after(const std::string& cursor) const {
     const std::string start = cursor.empty() ? "" : "&after=" + url_encoded(cursor);
-    const ApiReply reply =
-        node("GET", fmt::format("/v1/inbox?follow=false{}{}", view.is_caught_up ? "" : "&stale=true", start));
-    // A node of 3.0.0, which may run until its upgrade is complete, finds `stale` invalid.
-    if (!cursor.empty() && is_given_up(reply) && (view.is_caught_up || !reply.is_refusal("invalid"))) {
-        return std::nullopt;
-    }
-    std::vector<Json> entries = lines_of(reply);
-    if (entries.empty() || !entries.back().contains("end")) {
-        throw CommandFailure(ExitCode::undecided, "the node's answer ended too soon");
-    }
-    const Json end = std::move(entries.back());
-    entries.pop_back();
-    InboxReading reading{.end = end.at("cursor"),
-                         .run = end.value("run", ""),
-                         .clock_s = end.value("clock_s", 0.0),
-                         .live = field_of<LogIndex>(end, "newest_live").value_or(0),
-                         .off_roster = field_of<LogIndex>(end, "newest_off_roster").value_or(0)};
-    if (end.contains("newest_skipped")) {
-        reading.skipped = field_of<LogIndex>(end, "newest_skipped").value_or(0);
-    }
-    if (!end.at("newest_unjudged")
-             .is_null()) {  // nobody may obey those, but they bar an unsafe action, and their senders wait
-        entries = lines_of(
-            node("GET", fmt::format("/v1/log?target={}&stale=true{}", fmt::underlying(view.id), start)));
-        if (entries.empty() || entries.back().at("index") < end.at("newest_unjudged")) {
+    InboxReading reading;
+    Json end = Json::object();
+    const auto require_whole = [](const ApiReply& reply, bool is_whole) {
+        if (!reply.ok()) {
+            fail_with(reply);
+        }
+        if (!is_whole) {
             throw CommandFailure(ExitCode::undecided, "the node's answer ended too soon");
         }
-        reading.end = entries.back().at("cursor");
+    };
+    const ApiReply reply =
+        read_lines(*this,
+                   fmt::format("/v1/inbox?follow=false&serves={}{}{}", url_encoded(topic.word()),
+                               view.is_caught_up ? "" : "&stale=true", start),
+                   reading, end);
+    if (!cursor.empty() && is_given_up(reply)) {
+        return std::nullopt;
     }
-    for (const Json& entry : entries) {
-        reading.newest = entry.at("index");
-        if (std::optional<Pending> pending = pending_of(entry, *this)) {
-            reading.commands.push_back(std::move(*pending));
-        }
+    require_whole(reply, end.contains("end"));
+    reading.end = end.at("cursor");
+    reading.run = end.at("run");
+    reading.clock_s = end.value("clock_s", 0.0);
+    reading.live = field_of<LogIndex>(end, "newest_live").value_or(0);
+    reading.off_roster = field_of<LogIndex>(end, "newest_off_roster").value_or(0);
+    reading.skipped = field_of<LogIndex>(end, "newest_skipped").value_or(0);
+    // Nobody may obey those, but they bar an unsafe action, and their senders wait.
+    if (const std::optional<LogIndex> unjudged = field_of<LogIndex>(end, "newest_unjudged")) {
+        const ApiReply again =
+            read_lines(*this, fmt::format("/v1/log?target={}&stale=true{}", fmt::underlying(view.id), start),
+                       reading, end);
+        require_whole(again, end.value("index", LogIndex{}) >= unjudged);
+        reading.end = end.at("cursor");
     }
     return reading;
 }

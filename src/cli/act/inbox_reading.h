@@ -2,12 +2,13 @@
 #pragma once
 
 #include "cli/act/choice.h"
-#include "cli/act/topic_state.h"
 #include "daemon/client/api_client.h"
 
 namespace emberline::act {
 
-using NodeCall = std::function<ApiReply(const std::string& method, const std::string& target)>;
+// The lines of a successful answer may go to `on_line`, if there is one, and then not into the reply.
+using NodeCall =
+    std::function<ApiReply(const std::string& method, const std::string& target, const LineHandler& on_line)>;
 
 struct NodeView {
     NodeId id{};
@@ -15,7 +16,7 @@ struct NodeView {
     int slowdown = 1;
     bool is_caught_up = false;
     LogIndex first_index = 1;
-    LogIndex inherited = 0;  // so many entries are from the mesh that this one succeeds
+    LogIndex incident = 0;  // the entries up to here are of earlier incidents
     std::optional<Stamp> installed;
     LogIndex delivered = 0;
     LogIndex newest = 0;  // that it knows of
@@ -27,7 +28,7 @@ struct NodeView {
 };
 
 struct InboxReading {
-    std::vector<Pending> commands;  // of the topic, oldest first
+    std::vector<Pending> commands;  // of the topic, oldest first. Of a long history, those that may matter
     std::string end;                // the cursor of the log's last entry
     std::string run;                // changes when the node restarts
     double clock_s = 0;             // steady within that
@@ -40,16 +41,11 @@ struct InboxReading {
 // This and Inbox throw CommandFailure if the node gives no answer for now.
 [[nodiscard]] NodeView view_node(const NodeCall& node);
 
-// One topic's commands. One that names this unit outright, and none of its topics, counts as the topic's, and
-// is not understood.
+// One topic's commands.
 struct Inbox {
     const NodeCall& node;
     const NodeView& view;
     const Topic& topic;
-    std::vector<TopicState> others;
-
-    // The other topics that it is for.
-    [[nodiscard]] std::vector<std::string> claimants(std::string_view payload) const;
 
     // Both give nothing if the node has given up the history, or the mesh, of that cursor.
     // An empty one is the log's start.

@@ -11,9 +11,8 @@ namespace emberline::act {
 struct Sighting {
     bool is_proven = true;
     bool awaits_proof = false;
-    bool is_inherited = false;
-    bool was_signed = false;  // and the mesh that it is inherited from found that sound
-    bool applies = true;      // false if the node cannot tell
+    bool applies = true;         // false if the node cannot tell
+    bool awaits_repair = false;  // only for that: a damaged entry before it may be the later command
     Expiry expiry = Expiry::unknown;
     double age_min_s = 0;
     std::optional<double> age_max_s;
@@ -22,13 +21,12 @@ struct Sighting {
     std::optional<double> since_stamp_s;
     double since_stamp_min_s = 0;
     std::optional<double> expires_after_s;  // its stamp
-    bool came_in_time = false;              // to the node
-    bool before_installation = false;       // an earlier unit or data folder may have had it
-    bool is_surely_before_installation = false;
-    bool failed_before = false;  // there
-    bool has_partner_failed = false;
-    bool precedes_skipped = false;    // it waits, and the node has skipped a later command to the unit
-    std::optional<Outcome> reported;  // the node's record, which stands in for one that was lost here
+    bool has_span = true;       // otherwise an earlier release logged it, and may have read it otherwise
+    bool came_in_time = false;  // to the node
+    bool before_installation = false;  // an earlier unit or data folder may have had it
+    bool was_refused = false;          // here, before the node gave up its history
+    bool precedes_skipped = false;     // it waits, and the node has skipped a later command to the unit
+    std::optional<Outcome> reported;   // the node's record, which stands in for one that was lost here
 };
 
 struct Pending {
@@ -44,7 +42,6 @@ struct Pending {
     LogIndex read_through = 0;            // the newest command to the unit that was read as it waited
 
     bool is_safe = false;
-    std::vector<std::string> partners;  // the unit's other topics that it is for
     Sighting seen;
     bool was_found = false;  // due when the unit started, so it is the position to take
     bool was_early = false;  // seen before its start time; if it is unsafe, since its node started
@@ -54,9 +51,6 @@ struct Pending {
     double first_seen_s = 0;  // by this process
     double since_s = 0;       // when it was first seen, or `is_doubted` last changed
 
-    [[nodiscard]] bool fits_no_topic() const {
-        return request.claim != Request::Claim::own && request.fault == not_understood;
-    }
     // Past its start time. Nothing if it has none, or the node cannot tell.
     [[nodiscard]] std::optional<double> late_s() const {
         return request.start_s && seen.since_stamp_s ? std::optional{*seen.since_stamp_s - *request.start_s}

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
@@ -147,21 +148,21 @@ std::string keep(std::vector<std::string> words, std::string_view payload,
         return failure_of(status);
     }
     if (is_stopped) {
-        return "stopped";
+        return std::string{stopped};
     }
     return is_running ? "stuck" : "";
 }
 
 }  // namespace
 
-ProgramRunner::ProgramRunner(std::vector<std::string> words, std::chrono::duration<double> limit,
-                             std::string_view name)
-    : words_(std::move(words)), limit_(limit), mark_(mark_of(name)) {
+ProgramRunner::ProgramRunner(std::vector<std::string> words, std::string_view name)
+    : words_(std::move(words)), mark_(mark_of(name)) {
     kill_run(no_keeper, mark_);  // one whose keeper was killed too
 }
 
 std::string ProgramRunner::run(const std::string& action, std::string_view payload,
-                               const std::function<bool()>& must_stop) const {
+                               std::chrono::duration<double> limit, const std::function<bool()>& must_stop,
+                               int output) const {
     std::vector<std::string> words = words_;
     if (!action.empty()) {
         words.push_back(action);
@@ -172,11 +173,14 @@ std::string ProgramRunner::run(const std::string& action, std::string_view paylo
     }
     const pid_t keeper = fork();
     if (keeper == 0) {
+        if (output >= 0) {
+            dup2(output, STDOUT_FILENO);
+        }
         // It must not hold the runner's lock against the next one.
         dup2(line[1], keepers_line);
         fcntl(keepers_line, F_SETFD, FD_CLOEXEC);
         closefrom(keepers_line + 1);
-        const std::string answer = keep(std::move(words), payload, limit_, mark_) + '\n';
+        const std::string answer = keep(std::move(words), payload, limit, mark_) + '\n';
         _exit(write(keepers_line, answer.data(), answer.size()) < 0 ? 1 : 0);
     }
     close(line[1]);
@@ -196,6 +200,21 @@ std::string ProgramRunner::run(const std::string& action, std::string_view paylo
         waitpid(keeper, nullptr, 0);
     }
     return length > 0 ? std::string(answer.data(), answer.data() + length - 1) : "move was cut short";
+}
+
+std::optional<std::string> ProgramRunner::ask(std::chrono::duration<double> limit) const {
+    // A program that prints without end cannot fill the memory.
+    std::array<char, 256> printed{};
+    const int output = memfd_create("printed", MFD_CLOEXEC | MFD_ALLOW_SEALING);
+    const bool is_read = ftruncate(output, 1 << 16) == 0 && fcntl(output, F_ADD_SEALS, F_SEAL_GROW) == 0 &&
+                         run(
+                             "", "", limit, [] { return false; }, output)
+                             .empty() &&
+                         pread(output, printed.data(), printed.size() - 1, 0) > 0;
+    close(output);
+    const std::string_view text = trimmed(printed.data());
+    return is_read ? std::optional<std::string>{trimmed(text.substr(0, text.find_first_of("\r\n")))}
+                   : std::nullopt;
 }
 
 }  // namespace emberline::act

@@ -5,19 +5,13 @@
 
 #include "bundle/private_files.h"
 #include "core/base/require.h"
+#include "core/service/command/topics.h"
 #include "table/text.h"
 
 namespace emberline::act {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr int running_flag = 0;
-constexpr int unsaved_flag = 1;
-
-fs::path lock_of(fs::path file) {
-    return file.replace_extension(".lock");
-}
 
 std::optional<TopicState> read_state(const fs::path& file) {
     try {
@@ -27,28 +21,10 @@ std::optional<TopicState> read_state(const fs::path& file) {
     }
 }
 
-std::optional<OtherTopic> read_other(const fs::path& file) {
-    OtherTopic other{.is_running = false};
-    try {
-        const File lock{lock_of(file), O_RDONLY};
-        other.is_running = lock.is_flagged(running_flag);
-        other.is_saved = !lock.is_flagged(unsaved_flag);
-    } catch (const std::system_error&) {
-        other.is_saved = false;
-    }
-    for (int tries = 0; tries < read_tries; ++tries) {  // it may be replaced as it is read
-        if (std::optional<TopicState> state = read_state(file)) {
-            other.state = std::move(*state);
-            return other;
-        }
-    }
-    return std::nullopt;
-}
-
 }  // namespace
 
 StateFolder::StateFolder(const fs::path& folder, const std::string& topic)
-    : file_(folder / (topic + ".json")) {
+    : file_(folder / (topic + ".json")), lock_file_(folder / (topic_of_word(topic) + ".lock")) {
     try {
         if (!take_lock()) {
             throw InputError(fmt::format("another `emberline act` has the topic {} in {}", in_quotes(topic),
@@ -64,18 +40,16 @@ StateFolder::StateFolder(const fs::path& folder, const std::string& topic)
 }
 
 bool StateFolder::take_lock() {
-    const fs::path path = lock_of(file_);
-    if (locked_ && locked_ == id_of_file(path)) {
+    if (locked_ && locked_ == id_of_file(lock_file_)) {
         return true;
     }
     locked_.reset();
     create_private_folder(file_.parent_path());
-    lock_.emplace(path, O_RDONLY | O_CREAT);
+    lock_.emplace(lock_file_, O_RDONLY | O_CREAT);
     if (!lock_->try_lock()) {
         return false;
     }
-    lock_->flag(running_flag, true);
-    locked_ = id_of_file(path);
+    locked_ = id_of_file(lock_file_);
     return true;
 }
 
@@ -95,27 +69,8 @@ void StateFolder::save(std::string_view text) {
         return;
     }
     written_.clear();
-    try {
-        write_private_file(file_, text);
-    } catch (const std::system_error&) {
-        lock_->flag(unsaved_flag, true);
-        throw;
-    }
-    lock_->flag(unsaved_flag, false);
+    write_private_file(file_, text);
     written_ = text;
-}
-
-std::vector<OtherTopic> StateFolder::others() const {
-    std::vector<OtherTopic> others;
-    std::error_code unreadable;
-    for (const auto& file : fs::directory_iterator{file_.parent_path(), unreadable}) {
-        if (file.path().extension() == file_.extension() && file.path() != file_) {
-            if (std::optional<OtherTopic> other = read_other(file.path())) {
-                others.push_back(std::move(*other));
-            }
-        }
-    }
-    return others;
 }
 
 }  // namespace emberline::act

@@ -7,8 +7,7 @@
 
 namespace emberline::act {
 
-// A file for each of a unit's topics, by which they also know of each other. Flags on its lock, which take no
-// room on the card, tell whether a topic runs, and whether its file is out of date.
+// A file for each of a unit's topics.
 class StateFolder {
 public:
     // Throws InputError if another process has that topic.
@@ -17,12 +16,12 @@ public:
     [[nodiscard]] TopicState load() const;
     // Writes only a change, and makes the folder again if it is gone. Throws std::system_error.
     void save(std::string_view text);
-    [[nodiscard]] std::vector<OtherTopic> others() const;
 
 private:
     [[nodiscard]] bool take_lock();
 
     std::filesystem::path file_;
+    std::filesystem::path lock_file_;  // a "door" and a "gate" share one
     std::optional<File> lock_;
     std::optional<FileId> locked_;
     std::string written_;

@@ -1,48 +1,46 @@
-// A topic is a set of commands of which each supersedes the ones before, such as a gate's positions. It is
-// read from the payload, so it costs nothing on the air and works from any client.
+// What one `emberline act` drives, and what a command asks of it.
 #pragma once
 
 #include <map>
-#include <optional>
-#include <string>
-#include <vector>
+
+#include "core/service/command/entry.h"
 
 namespace emberline::act {
 
 struct Topic {
     std::string name;                  // this and the actions are plain names
-    std::vector<std::string> actions;  // they need not name the topic. Empty: any action that does
+    std::vector<std::string> actions;  // empty for any
     std::string safe;                  // the action to take in doubt; may be empty
     bool once = false;                 // its actions are events, and no positions
     std::optional<double> within_s;    // the greatest age of an unsafe action; nothing for the default
+    double timeout_s = 30;             // for a position to be reached
     std::map<std::string, std::string> spellings;  // of the actions, as they were declared
 
     // Throws InputError. Any name may be spelled freely, and `actions` has commas between them.
     [[nodiscard]] static Topic declare(std::string_view name, std::string_view actions,
                                        std::string_view safe);
+    // As entries have it: "gate" for "barrier".
+    [[nodiscard]] std::string word() const;
+    [[nodiscard]] bool lists(const std::string& action) const {
+        return std::ranges::count(actions, action) > 0;
+    }
     [[nodiscard]] std::string as_declared(const std::string& action) const {
         return spellings.contains(action) ? spellings.at(action) : action;
     }
 };
 
-// What a payload asks of one unit's topic.
 struct Request {
-    enum class Claim : std::uint8_t {
-        own,
-        other,    // it names another topic
-        unnamed,  // it names neither a topic nor one of this topic's actions
-    };
-    Claim claim = Claim::unnamed;
     std::string action;
     std::optional<double> start_s;  // after its stamp
     std::string fault;              // why it cannot be carried out, if so
+    bool has_topic = true;
+    bool is_test = false;  // it then has a fault too, since it is no move
 };
 
 inline constexpr std::string_view not_understood = "not understood";
 
-// Text is "[TOPIC] ACTION ...", where the further words may be start times: "siren-4=5 *=8". JSON is an
-// object that may have "topic", "action" and "start_s". `unit_names` are the unit's id and name.
-[[nodiscard]] Request read_request(std::string_view payload, const Topic& topic,
-                                   const std::vector<std::string>& unit_names);
+// Nothing if the entry is not for that topic. One with no topic that names the unit is not understood.
+[[nodiscard]] std::optional<Request> request_of(const Entry& entry, const Topic& topic, NodeId unit,
+                                                std::string_view unit_name);
 
 }  // namespace emberline::act

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
+#include "daemon/words/instruction.h"
+
 namespace emberline::act {
 
 using Json = nlohmann::json;
@@ -69,9 +71,9 @@ void from_json(const Json& json, Pending& command) {
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Topic, name, actions, safe, once)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Report, cursor, is_done, reason, partners)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TopicState, topic, program, companions, unit, boot, cursors, has_gone_back,
-                                   was_lost, commands, outcomes, overtaken, owed, position, timely, begun)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Report, cursor, is_done, reason)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TopicState, topic, unit, boot, cursors, has_gone_back, was_lost, commands,
+                                   outcomes, overtaken, owed, position, moves, incident, timely, begun)
 // NOLINTEND(misc-use-internal-linkage)
 
 namespace {
@@ -83,8 +85,8 @@ void upgrade_from_3_0_0(Json& state) {
         const Bytes payload = last.at("payload");
         const std::string text{payload.begin(), payload.end()};
         // It dropped a number's sign and point.
-        const Request again = read_request(text, state.at("topic").get<Topic>(), {});
-        const bool is_read = again.claim == Request::Claim::own && again.fault != not_understood;
+        const Instruction again = read_instruction(payload, state.at("topic").get<Topic>().word());
+        const bool is_read = !again.action.empty() && state.at("topic").at("actions").empty();
         commands.push_back(
             {.index = last.at("index"),
              .cursor = last.at("expiring"),
@@ -92,14 +94,9 @@ void upgrade_from_3_0_0(Json& state) {
              .request = {.action = is_read ? again.action : last.at("action").get<std::string>()},
              .moved_in = last.at("boot").get<std::string>()});
     }
-    state.update({{"program", ""},
-                  {"companions", Json::array()},
-                  {"was_lost", state.at("has_gone_back") == true && state.at("cursors").empty()},
+    state.update({{"was_lost", state.at("has_gone_back") == true && state.at("cursors").empty()},
                   {"commands", commands},
                   {"outcomes", Json::array()}});
-    for (Json& report : state.at("owed")) {
-        report["partners"] = Json::array();
-    }
 }
 
 }  // namespace
@@ -120,6 +117,12 @@ std::optional<TopicState> parse_topic_state(std::string_view text) {
             upgrade_from_3_0_0(state);
         }
         state.emplace("overtaken", Json::array());
+        state.emplace("moves", 0);
+        state.emplace("incident", 0);
+        // Topics once shared a command, which was done only if all had done it.
+        std::erase_if(state.at("owed").get_ref<Json::array_t&>(), [](const Json& report) {
+            return report.at("is_done") == true && !report.value("partners", Json{}).empty();
+        });
         return state.get<TopicState>();
     } catch (const Json::exception&) {
         return std::nullopt;

@@ -1,8 +1,7 @@
 #pragma once
 
-#include <set>
-
 #include "cli/act/pending.h"
+#include "daemon/words/position.h"
 
 namespace emberline::act {
 
@@ -10,16 +9,11 @@ struct Report {
     std::string cursor;
     bool is_done = false;
     std::string reason;
-    std::vector<std::string> partners;  // the other topics that must be done too
 };
-
-inline constexpr const char* unknown_position = "unknown";
 
 // All that survives a kill.
 struct TopicState {
     Topic topic;
-    std::string program;  // tells a topic that was renamed from one that has stopped. Empty in 3.0.0's files
-    std::set<std::string> companions;  // topics that have run beside it, and so are not its former names
     NodeId unit = no_node;  // whose commands these are: the machine may later be given another's bundle
     std::string boot;       // of the machine, when this was saved
     // Every command through the last has been read. The others are to go back to, if the node gives up the
@@ -34,17 +28,12 @@ struct TopicState {
     std::vector<std::string> overtaken;                  // failed only for a later command, or in a safe move
     std::vector<Report> owed;                            // oldest first
     std::string position = unknown_position;
+    std::uint64_t moves = 0;  // that it has begun
+    LogIndex incident = 0;    // it has dropped the commands up to here
     std::string timely;  // from 3.0.0: the cursor of a command that came before its expiry, and may be unread
     std::string begun;   // the cursor of an unsafe move which may have happened
 
     [[nodiscard]] std::optional<bool> was_done(const std::string& cursor) const;
-};
-
-// Another topic of the unit.
-struct OtherTopic {
-    TopicState state;
-    bool is_running = true;
-    bool is_saved = true;  // if not, `state` is out of date
 };
 
 [[nodiscard]] std::string to_text(const TopicState& state);

@@ -19,7 +19,7 @@ constexpr std::size_t kept_refusal_bytes_max = 1024;
 
 bool has_fate(const json& command) {
     const json& state = command.at("state");
-    return state == "accepted" || state == "expired" || state == "cancelled" || state == "unsent";
+    return state == "accepted" || state == "expired" || state == "unsent";
 }
 
 bool is_final(const json& command) {

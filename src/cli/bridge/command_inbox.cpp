@@ -1,5 +1,7 @@
 #include "cli/bridge/command_inbox.h"
 
+#include "bundle/secrets.h"
+
 namespace emberline {
 namespace {
 
@@ -36,8 +38,10 @@ void CommandInbox::start(const Mark& held, const RetainedCursor& published) {
     mark_ = {.boot = this_boot(), .refusals = held.refusals, .retell_from = held.retell_from};
     published_ = published;
     is_suspect_ = held.refusals != file_.cursor().value().refusals;
-    if (held.boot == this_boot()) {
-        marked_ = WallTime{milliseconds{held.sent_ms}};
+    order_.name = static_cast<std::uint32_t>(fresh_number());
+    if (held.boot == this_boot() && held.drained_ms >= 0 && held.drained_ms <= began_.boot_ms) {
+        note_drain(held.drained_ms.value());
+        order_.name = held.giver.value_or(order_.name);
     }
     mqtt_.start();
 }
@@ -55,14 +59,11 @@ void CommandInbox::on_connected(bool resumed) {
 void CommandInbox::take_command(const MqttClient::Message& message) {
     ++taken_;
     const WallTime came = WallClock::now();
-    // A bridge or a broker that was frozen has a backlog too, on the same connection.
-    const Provenance provenance{
-        .is_backlog = !drained_ || WallClock::now() - *drained_ > expiry_default * plan_.slowdown,
-        .is_suspect = is_suspect_,
-        .is_retained = message.retained,
-        .came_after = drained_ ? drained_ : marked_,
-        .may_await_index = came >= awaits_no_index_until_};
-    const Answer answer = submit_message(plan_.node, message.payload, provenance);
+    const Provenance provenance{.is_suspect = is_suspect_,
+                                .is_retained = message.retained,
+                                .came_after = mark_.drained_ms ? order_.came_after : std::nullopt,
+                                .may_await_index = came >= awaits_no_index_until_};
+    const Answer answer = submit_message(plan_.node, message.payload, provenance, order_);
     if (answer.is_nodes_refusal) {
         // All messages wait while the console awaits a condition's index, so such waits must not add up.
         if (const auto patience = condition_patience * plan_.slowdown;
@@ -75,6 +76,9 @@ void CommandInbox::take_command(const MqttClient::Message& message) {
             file_.save(own);
         }
         mark_refusals();
+    }
+    if (is_flooded() && mark_.giver) {
+        send_mark();  // long before a message is left out, which would then come after later ones
     }
     handlers_.on_answer(answer);
 }
@@ -103,6 +107,7 @@ void CommandInbox::send_mark() {
     const Moment moment = now();
     silent_ticks_ = 0;
     mark_.sent_ms = moment.boot_ms;
+    mark_.giver = is_flooded() ? std::nullopt : std::optional{order_.name};
     if (!is_suspect_) {
         mark_.refusals = file_.cursor().value().refusals;
     }
@@ -132,8 +137,12 @@ void CommandInbox::take_mark(const std::string& text) {
     }
 }
 
+bool CommandInbox::is_flooded() const {
+    return taken_ - taken_at_drain_ > between_marks_max;
+}
+
 bool CommandInbox::notice_flood() {
-    if (taken_ - taken_at_drain_ <= between_marks_max) {
+    if (!is_flooded()) {
         return false;
     }
     if (const auto on_flooded = std::exchange(handlers_.on_flooded, {})) {
@@ -158,12 +167,18 @@ void CommandInbox::redate_mark(const Moment& drained) {
     if (on_their_way_.empty() && drained.boot_ms > last_.value().moment.boot_ms) {
         RetainedCursor cursor = last_.value().cursor;
         cursor.mark.value().sent_ms = drained.boot_ms;
+        cursor.mark.value().drained_ms = drained.boot_ms;
         mqtt_.retain_unqueued(plan_.topics["cursor"], to_text(cursor));
     }
 }
 
+void CommandInbox::note_drain(std::int64_t boot_ms) {
+    mark_.drained_ms = boot_ms;
+    order_.came_after = std::max(order_.came_after, std::optional{WallTime{milliseconds{boot_ms}}});
+}
+
 void CommandInbox::advance_to(const Moment& moment) {
-    drained_ = WallTime{milliseconds{moment.boot_ms}};
+    note_drain(moment.boot_ms);
     taken_at_drain_ = moment.taken;
     is_suspect_ = false;
 }

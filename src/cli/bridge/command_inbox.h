@@ -44,18 +44,19 @@ private:
     void take_mark(const std::string& text);
     void send_mark();
     void mark_refusals();
+    [[nodiscard]] bool is_flooded() const;
     bool notice_flood();
     void probe();
     void redate_mark(const Moment& drained);
+    void note_drain(std::int64_t boot_ms);
     void advance_to(const Moment& moment);
 
     const BridgePlan& plan_;
     CursorFile& file_;
     Handlers handlers_;
     RetainedCursor published_;
-    Mark mark_;                        // the next to send
-    std::optional<WallTime> drained_;  // when the broker last held no command, as far as is known
-    std::optional<WallTime> marked_;   // when an earlier session last sent a mark
+    Mark mark_;  // the next to send
+    BrokerOrder order_;
     std::optional<SentMark> last_;
     std::deque<SentMark> on_their_way_;
     std::uint64_t taken_ = 0;

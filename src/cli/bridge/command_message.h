@@ -1,14 +1,13 @@
 #pragma once
 
 #include "core/service/console/command.h"
+#include "daemon/api/dating.h"
 #include "daemon/client/api_client.h"
-#include "modem/wall_clock.h"
 
 namespace emberline {
 
 // What is known of a message's way here.
 struct Provenance {
-    bool is_backlog = false;  // it may have waited for the bridge
     bool is_suspect = false;  // it may have been refused before, or meant for another mesh
     bool is_retained = false;
     std::optional<WallTime> came_after;  // to the broker
@@ -21,11 +20,26 @@ struct Answer {
     bool is_nodes_refusal = false;  // of which it keeps no record, so it might take the same message later
 };
 
-// The submit that an MQTT message asks for. Throws InputError.
-[[nodiscard]] ApiRequest read_message(const std::string& message, const Provenance& provenance);
+// The broker is a giver, which counts commands as they come.
+struct BrokerOrder {
+    // The option `giver`. A command that was held up on its way to the broker gets none.
+    [[nodiscard]] std::string option_for(const Given& given);
+
+    std::uint32_t name = 0;
+    std::optional<WallTime> came_after;  // whatever comes next reached the broker after that
+    RisingCount count;
+};
+
+struct Submit {
+    ApiRequest request;
+    Given given;
+};
+
+// What an MQTT message asks for. Throws InputError.
+[[nodiscard]] Submit read_message(const std::string& message, const Provenance& provenance);
 
 // Submits the command in an MQTT message. Throws CommandFailure if the node did not answer.
 [[nodiscard]] Answer submit_message(const NodeAddress& node, const std::string& message,
-                                    const Provenance& provenance);
+                                    const Provenance& provenance, BrokerOrder& order);
 
 }  // namespace emberline

@@ -28,28 +28,6 @@ std::string escaped(std::string_view text) {
     return safe;
 }
 
-// A console of an earlier release tells only of the last command.
-const json& wanted_of(const json& unit) {
-    return unit.at(unit.contains("wanted") ? "wanted" : "last_command");
-}
-
-// Another console's command has its outcome here only after a census, and only if it is the unit's last.
-bool may_be_outdated(const json& unit) {
-    constexpr double move_s_max = 15;
-    const json& wanted = wanted_of(unit);
-    if (wanted.is_null() || wanted.at("receipt") == "done") {
-        return !unit.value("wanted_known", true);
-    }
-    const json& age = wanted.at("age_max_s");
-    if (wanted.at("receipt") == "disputed" ||
-        (!age.is_null() && unit.at("state_age_s") > age.get<double>() - move_s_max)) {
-        return true;
-    }
-    return wanted.at("text") != unit.at("state") &&
-           (wanted.at("receipt") != "unknown" || wanted == unit.at("last_command") ||
-            wanted.at("text") == "open" || wanted.at("text") == "close");
-}
-
 // A map shows only this until the unit is tapped, so it never has a state that cannot be relied on.
 std::string label_of(const json& unit) {
     const std::string name =
@@ -57,14 +35,20 @@ std::string label_of(const json& unit) {
     if (unit.at("heard") != true) {
         return name + (unit.at("heard") == false ? ": SILENT" : ": unknown");
     }
-    const json& wanted = wanted_of(unit);
-    if (!wanted.is_null() && wanted.at("receipt") == "failed") {
-        return name + ": FAILED";
+    if (is_in_trouble(unit)) {
+        const bool shows_where = unit.at("condition") == "astray";
+        return name + ": " + condition_words(unit, false) + (shows_where ? ", " + state_words(unit) : "");
     }
+    const bool is_unconfirmed = std::ranges::any_of(unit.at("by_topic"), [](const json& topic) {
+        const json& wanted = topic.at("wanted");
+        return topic.at("condition") == "unchecked" ||
+               (wanted.is_null() ? topic.at("wanted_known") == false
+                                 : wanted.at("receipt") != "done" && topic.at("condition") != "well");
+    });
     if (unit.at("state").is_null()) {
-        return !wanted.is_null() && may_be_outdated(unit) ? name + ": UNCONFIRMED" : name;
+        return is_unconfirmed ? name + ": UNCONFIRMED" : name;
     }
-    return name + (may_be_outdated(unit) ? ": UNCONFIRMED, was " : ": ") + state_words(unit);
+    return name + (is_unconfirmed ? ": UNCONFIRMED, was " : ": ") + state_words(unit);
 }
 
 std::string remarks_on(const json& unit) {
@@ -85,11 +69,10 @@ std::string time_text(std::chrono::system_clock::time_point time) {
 }  // namespace
 
 // The type is friendly equipment on the ground, and "m-c" says that the place was configured. TAK takes
-// 9999999 for unknown.
+// 9999999 for unknown. There is no XML declaration: some servers drop events if one read brings several.
 std::string cot_event(const std::string& mesh, const json& unit, CotSpan span) {
     const json& battery = unit.at("battery");
     return fmt::format(
-        R"(<?xml version="1.0" encoding="UTF-8"?>)"
         R"(<event version="2.0" uid="emberline.{0}.{1}" type="a-f-G-E" how="m-c" time="{2}" start="{2}" )"
         R"(stale="{3}"><point lat="{4:.7f}" lon="{5:.7f}" hae="9999999" ce="9999999" le="9999999"/>)"
         R"(<detail><contact callsign="{6}"/>{7}<remarks>{8}</remarks></detail></event>)",

@@ -12,6 +12,12 @@ std::string to_text(const RetainedCursor& cursor) {
                             {"sent_ms", mark->sent_ms},
                             {"refusals", mark->refusals},
                             {"retell_from", mark->retell_from}};
+        if (mark->drained_ms) {
+            document["mark"]["drained_ms"] = *mark->drained_ms;
+        }
+        if (mark->giver) {
+            document["mark"]["giver"] = *mark->giver;
+        }
     }
     if (!cursor.event.empty()) {
         document["event"] = cursor.event;
@@ -30,6 +36,12 @@ std::optional<RetainedCursor> parse_retained_cursor(const std::string& text) {
                                .sent_ms = mark->at("sent_ms"),
                                .refusals = mark->at("refusals"),
                                .retell_from = mark->at("retell_from")};
+            if (mark->contains("drained_ms")) {
+                cursor.mark->drained_ms = mark->at("drained_ms");
+            }
+            if (mark->contains("giver")) {
+                cursor.mark->giver = mark->at("giver");
+            }
         }
         return cursor;
     } catch (const nlohmann::json::exception&) {

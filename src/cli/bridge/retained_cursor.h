@@ -12,9 +12,11 @@ namespace emberline {
 
 struct Mark {
     std::string boot;
-    std::int64_t sent_ms = 0;    // on that boot's clock
-    std::uint64_t refusals = 0;  // OwnCursor's, once the broker holds none of those commands
-    Ticket retell_from = 0;      // of each command before this, the broker has the last answer
+    std::int64_t sent_ms = 0;                // on that boot's clock
+    std::optional<std::int64_t> drained_ms;  // likewise: whatever the broker holds came later
+    std::uint64_t refusals = 0;              // OwnCursor's, once the broker holds none of those commands
+    Ticket retell_from = 0;                  // of each command before this, the broker has the last answer
+    std::optional<std::uint32_t> giver;      // of its commands so far, if the rest will come in their order
     bool operator==(const Mark&) const = default;
 };
 

@@ -72,11 +72,15 @@ void LogExport::add(const LogLine& line, LogIndex newest) {
 
 LogExtent LogExport::add_all(const NodeTarget& node, LogRange range) {
     const bool is_logbook = format_ == "logbook";
+    const bool is_current = node.bundle() || is_seen_current(node);
     file_.out() << (is_logbook ? read_logbook_head(node) : "");
     range.with_record = true;
+    // The others are copies, to import or to merge.
+    range.of_this_incident = range.of_this_incident && (format_ == "csv" || format_ == "geojson");
     range.stale =
         range.stale || is_logbook;  // a cut-off console has the most to tell, and others have the log
-    const LogExtent log = read_log(node, range, output_, std::bind_front(&LogExport::add, this));
+    LogExtent log = read_log(node, range, output_, std::bind_front(&LogExport::add, this));
+    log.is_out_of_touch = !is_current;
     Document end{{"newest_index", log.known}, {"lagging", log.is_lagging()}};
     if (log.is_running && log.is_console) {
         end["running_at"] = utc_text(std::chrono::floor<DayTime::duration>(std::chrono::system_clock::now()));

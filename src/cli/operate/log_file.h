@@ -16,7 +16,7 @@ public:
               FormerRoster past = {});
 
     void add(const LogLine& line, LogIndex newest);
-    // In place of add(): the node's whole log, with its times and receipts.
+    // In place of add(): the node's log, with its times and receipts.
     [[nodiscard]] LogExtent add_all(const NodeTarget& node, LogRange range);
     // In place of finish(), for one who only reads it back.
     [[nodiscard]] const std::filesystem::path& end_draft();

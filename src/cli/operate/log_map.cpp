@@ -5,6 +5,7 @@
 
 #include "core/base/names.h"
 #include "core/base/require.h"
+#include "core/service/command/address.h"
 #include "table/text.h"
 
 namespace emberline {
@@ -30,18 +31,6 @@ Document properties_of(const LogLine& line, const UnitLabel& console) {
         properties[of_target] = nullptr;
     }
     return properties;
-}
-
-// Empty if the node cannot tell, or the entry is later than `past`.
-std::vector<NodeId> members_then(const Entry& entry, const FormerRoster& past) {
-    std::set<NodeId> ids;
-    for (const ZoneSpell& spell : past.spells) {
-        if (entry.index > past.known_after && spell.lasts_at(entry.index) &&
-            spell.zone == entry.zone.value().name) {
-            ids.insert(spell.unit);
-        }
-    }
-    return {ids.begin(), ids.end()};
 }
 
 // A unit that had no place then is drawn at the first that it was given.
@@ -88,7 +77,10 @@ void LogMap::write(const LogLine& line) {
     const auto label_then = [&](NodeId id) { return past_.labels.at(id, line.entry.index, units_); };
     Document properties = properties_of(line, label_then(line.entry.console));
     const auto& zone = line.entry.zone;
-    const std::vector<NodeId> members = zone ? members_then(line.entry, past_) : std::vector<NodeId>{};
+    // Empty if the node cannot tell, or the entry is later than what it told of its past.
+    const std::vector<NodeId> members = zone && line.entry.index > past_.known_after
+                                            ? members_by(past_.spells, line.entry)
+                                            : std::vector<NodeId>{};
     const bool goes_by_today = zone && members.empty();
     const nlohmann::json receipts =
         receipts_of(line, goes_by_today ? units_.members_of(zone->name) : members);

@@ -10,6 +10,7 @@
 #include "cli/operate/stopped_node.h"
 #include "core/base/names.h"
 #include "core/service/read/cursor.h"
+#include "core/service/read/incidents.h"
 #include "core/service/read/saved_reader.h"
 #include "core/service/read/shared_past.h"
 #include "daemon/api/target_words.h"
@@ -22,6 +23,7 @@ namespace {
 constexpr std::chrono::milliseconds reconnect_interval{500};
 // A node that has just started in a working mesh, and has little to fetch, needs less.
 constexpr std::chrono::seconds catch_up_patience{15};
+constexpr std::chrono::seconds evidence_patience{25};  // an idle mesh renews that at most every 10 s
 constexpr std::chrono::milliseconds saving_interval{50};
 constexpr std::size_t entries_per_check = 1024;
 
@@ -104,13 +106,26 @@ std::optional<std::string> lasting_target(const NodeTarget& node, const LogRange
     return ids.size() == 1 ? std::to_string(fmt::underlying(ids.front())) : range.target;
 }
 
+std::optional<LogHash> hash_in(const nlohmann::json& text) {
+    const std::optional<Cursor> cursor =
+        text.is_string() ? parse_cursor(text.get<std::string>()) : std::nullopt;
+    return cursor ? std::optional{cursor->hash} : std::nullopt;
+}
+
 // A follower that begins at the end has no line of its own to know its history by.
 void begin_at_end(LogRange& range, const nlohmann::json& status) {
-    const nlohmann::json& text = status.at("cursor");
-    const std::optional<Cursor> end = text.is_string() ? parse_cursor(text.get<std::string>()) : std::nullopt;
     range.from = status.at("delivered").get<LogIndex>() + 1;
-    range.after_hash = end ? std::optional{end->hash} : std::nullopt;
+    range.after_hash = hash_in(status.at("cursor"));
     range.tail.reset();
+}
+
+void skip_earlier_incidents(LogRange& range, LogExtent& extent,
+                            const std::function<std::optional<LogHash>()>& hash) {
+    if (range.of_this_incident && !range.from && extent.incident_began_at >= extent.first) {
+        extent.skipped = extent.incident_began_at;
+        range.from = extent.skipped + 1;
+        range.after_hash = hash();
+    }
 }
 
 // A follower may put an index in its tail's place, and the node refuses only a tail.
@@ -151,7 +166,10 @@ bool needs_wait(const LogRange& range) {
 
 // A part of the log must not pass for the whole.
 void note_what_is_missing(const LogExtent& extent, const LogRange& range, Output& output) {
-    if (extent.first > 1 && !range.from) {
+    if (extent.skipped > 0 && !range.is_quiet) {
+        output.note(fmt::format("This incident began after index {}. For earlier entries, add --all.",
+                                extent.skipped));
+    } else if (extent.first > 1 && !range.from) {
         output.note(
             fmt::format("This node was started at index {}, and lacks all earlier entries.", extent.first));
     }
@@ -181,6 +199,7 @@ LogExtent extent_in(const nlohmann::json& status) {
     return {.node = status.at("node"),
             .first = status.at("first_index"),
             .delivered = status.at("delivered"),
+            .incident_began_at = status.value("incident_began_at", LogIndex{0}),
             .known = status.at("newest_index"),
             .is_refilling = status.at("entries_missing") > 0,
             .is_console = status.at("role") == "console",
@@ -189,10 +208,12 @@ LogExtent extent_in(const nlohmann::json& status) {
             .is_running = true};
 }
 
-LogExtent extent_of(const SavedLog& log, const NodeConfig& config) {
+LogExtent extent_of(const SavedLog& log, const NodeConfig& config, const Records& records) {
+    WriteQueue unsaved;
     return {.node = config.id,
             .first = log.first_index(),
             .delivered = log.delivered(),
+            .incident_began_at = Incidents{config, records, unsaved}.began_at(log.delivered()),
             .known = log.newest(),
             .is_refilling = true,
             .is_console = config.role == Role::console,
@@ -236,8 +257,7 @@ std::exception_ptr read_checked(SavedReader& reader, auto indexes,
     return damage;
 }
 
-LogExtent read_saved_log(StoppedNode& folder, const LogRange& range, Output& output,
-                         const EntryHandler& on_entry) {
+LogExtent read_saved_log(StoppedNode& folder, LogRange range, Output& output, const EntryHandler& on_entry) {
     const NodeConfig& config = folder.bundle.config;
     if (range.mesh && *range.mesh != hex_name(config.mesh)) {
         throw InputError(
@@ -246,12 +266,14 @@ LogExtent read_saved_log(StoppedNode& folder, const LogRange& range, Output& out
     const Recovered recovered = folder.store.recover();
     SavedLog log{config, recovered, folder.store};
     SavedReader reader{config, recovered.records, log};
+    LogExtent extent = extent_of(log, config, recovered.records);
+    skip_earlier_incidents(range, extent, [&] { return log.entry(extent.skipped).hash; });
     const LogIndex first = range.from.value_or(log.first_index());
     if (first < log.first_index()) {
         throw InputError(
             fmt::format("that node was started at index {}, and has no entry {}", log.first_index(), first));
     }
-    note_what_is_missing(extent_of(log, config), range, output);
+    note_what_is_missing(extent, range, output);
     const Logbook* const logbook = range.with_record ? &folder.logbook(log.roster()) : nullptr;
     const LogIndex last = log.delivered();
     WriteQueue unsaved;
@@ -260,7 +282,6 @@ LogExtent read_saved_log(StoppedNode& folder, const LogRange& range, Output& out
         throw CommandFailure(ExitCode::negative,
                              fmt::format("that node may have another entry {} than was shown", first - 1));
     }
-    LogExtent extent = extent_of(log, config);
     const auto hand_over = [&](const auto& indexes) {
         LogIndex handed = first - 1;
         const auto limit = static_cast<std::int64_t>(std::min(range.limit.value_or(last), last));
@@ -289,6 +310,7 @@ LogExtent read_saved_log(StoppedNode& folder, const LogRange& range, Output& out
         hand_over(std::views::iota(std::clamp(first, last + 1 - count, last + 1), last + 1));
     } else {
         EntrySearch search{filter, first, last, count};
+        search.stop_at_oldest(range.tail ? 0 : range.limit.value_or(0));
         log.finish(search);
         hand_over(search.found() | std::views::reverse);
     }
@@ -312,7 +334,8 @@ LogExtent log_extent(const NodeTarget& node) {
     }
     StoppedNode folder{*node.bundle(), node.data()};
     const NodeConfig& config = folder.bundle.config;
-    return extent_of(SavedLog{config, folder.store.recover(), folder.store}, config);
+    const Recovered recovered = folder.store.recover();
+    return extent_of(SavedLog{config, recovered, folder.store}, config, recovered.records);
 }
 
 FormerRoster read_past_zones(const NodeTarget& node, LogIndex through) {
@@ -335,6 +358,28 @@ Directory read_directory(const NodeTarget& node) {
     return directory;
 }
 
+// Mesh time can step, and a simulated medium can stand still, so neither clock is enough.
+bool is_seen_current(const NodeTarget& node) {
+    const auto began = std::chrono::steady_clock::now();
+    std::optional<double> first_s;
+    for (;; std::this_thread::sleep_for(saving_interval)) {
+        const std::chrono::duration<double> waited = std::chrono::steady_clock::now() - began;
+        const nlohmann::json status = node.ask("POST", "/v1/renew-evidence");
+        if (const nlohmann::json& age = status.at("evidence_age_s"), &time = status.at("mesh_time");
+            age.is_number() && time.is_number()) {
+            const double mesh_s = time.get<double>() * status.at("stamp_s").get<double>();
+            first_s = first_s.value_or(mesh_s);
+            if (age <= std::min(waited.count(), mesh_s - *first_s)) {
+                return true;
+            }
+        }
+        if (is_out_of_touch(status) || status.at("halted") == true ||
+            waited > slowdown_in(status) * evidence_patience) {
+            return false;
+        }
+    }
+}
+
 void await_node(const NodeTarget& node, LogRange& range, Output& output) {
     if (!node.bundle() && needs_wait(range)) {
         std::ignore = await_catch_up(node, output);
@@ -355,6 +400,7 @@ LogExtent read_log(const NodeTarget& node, LogRange range, Output& output, const
     require_known_end(range, extent);
     extent.known =
         range.follow && !extent.is_refilling ? extent.delivered : extent.known;  // the rest follows
+    skip_earlier_incidents(range, extent, [&] { return hash_in(status.at("incident_cursor")); });
     note_what_is_missing(extent, range, output);
     range.mesh = range.mesh.value_or(status.at("mesh").get<std::string>());
     const std::optional<std::string> target = lasting_target(node, range);

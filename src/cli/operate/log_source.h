@@ -17,7 +17,9 @@ struct LogRange {
     std::optional<std::string> target;
     std::optional<std::string> subject;
     bool has_awaited_node = false;
-    bool ends_at_damage = false;  // in a stopped node's log, which is otherwise an error
+    bool of_this_incident = false;  // without `from`, begin where that does
+    bool is_quiet = false;          // make no remark on that
+    bool ends_at_damage = false;    // in a stopped node's log, which is otherwise an error
 };
 
 // How much of the log a node has.
@@ -25,7 +27,9 @@ struct LogExtent {
     NodeId node{};
     LogIndex first = 1;
     LogIndex delivered = 0;
-    LogIndex known = 0;  // past `delivered` while it refills, or cannot save
+    LogIndex incident_began_at = 0;
+    LogIndex skipped = 0;  // the entries up to this one were left out, as being of earlier incidents
+    LogIndex known = 0;    // past `delivered` while it refills, or cannot save
     bool is_refilling = false;
     bool is_console = false;
     bool is_caught_up = false;
@@ -49,6 +53,10 @@ using EntryHandler = std::function<void(const LogLine& line, LogIndex newest)>;
 // gap or repeat, when its node comes back, and ends if that has another history. Gives what the node had when
 // the reading began.
 LogExtent read_log(const NodeTarget& node, LogRange range, Output& output, const EntryHandler& on_entry);
+
+// Waits until a running node has seen the order work after this call began, and has delivered all that was in
+// it then. A cut looks like silence at first, so nothing less shows that its log is whole.
+[[nodiscard]] bool is_seen_current(const NodeTarget& node);
 
 // Does read_log()'s wait for the node to catch up, so that a roster that is read first is as new as the log.
 void await_node(const NodeTarget& node, LogRange& range, Output& output);

@@ -6,6 +6,7 @@
 
 #include "cli/frame/wording.h"
 #include "core/base/names.h"
+#include "daemon/words/instruction.h"
 #include "table/text.h"
 
 namespace emberline {
@@ -28,8 +29,11 @@ std::string in_words(const LogLine& line) {
         words += " (FORGED)";
     } else if (entry.verdict == Verdict::unknown) {
         words += " (cannot tell if it applies)";
-    } else if (entry.verdict != Verdict::applies) {
+    } else if (entry.verdict != Verdict::applies && entry.verdict != Verdict::superseded) {
         words += fmt::format(" ({})", verdict_names.at(fmt::underlying(entry.verdict)));
+    }
+    if (!entry.superseded_at.empty()) {
+        words += fmt::format(" (superseded at {})", joined(entry.superseded_at, " "));
     }
     if (line.freshness.expiry != Expiry::live) {
         words += line.freshness.expiry == Expiry::expired ? " (expired)" : " (may have expired)";
@@ -62,7 +66,11 @@ void write_row(CsvWriter& table, const LogLine& line, const UnitLabel& console) 
     table.text(receipts_in_words(entry, record))
         .text(entry.authenticated ? "true" : "false")
         .text(printable(entry.subject));
-    table.text(printable(console.name)).end_row();
+    table.text(printable(console.name)).text(printable(instruction_of(entry).topic));
+    table
+        .text(entry.may_be_superseded && entry.superseded_at.empty() ? "unknown"
+                                                                     : joined(entry.superseded_at, " "))
+        .end_row();
 }
 
 }  // namespace
@@ -115,7 +123,7 @@ LogWriter::LogWriter(std::ostream& out, std::string format, Directory units, For
         table_.emplace(out_, std::initializer_list<std::string_view>{
                                  "index", "console", "text", "targets", "if_quiet_since", "verdict", "age_s",
                                  "payload_hex", "mesh", "time_utc", "time_from", "receipts", "authenticated",
-                                 "subject", "console_name"});
+                                 "subject", "console_name", "topic", "superseded_at"});
     } else if (format_ == "geojson") {
         map_.emplace(out_, units_, std::move(past));
     }

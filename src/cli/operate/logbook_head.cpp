@@ -12,6 +12,7 @@
 #include "core/service/console/command_book.h"
 #include "core/service/event/saved_events.h"
 #include "core/service/read/transfer.h"
+#include "daemon/host/owed_reports.h"
 #include "daemon/logbook/notebook.h"
 
 namespace emberline {
@@ -77,14 +78,14 @@ void note_last_events(const Records& records, const RosterLog& roster, Notebook&
     for (auto item = std::ranges::find_if(items | std::views::reverse, is_noted).base(); item != items.end();
          ++item) {
         const HeardEvent event{(*item).at({}), (*item).cursor};
-        notebook.note_event(end, event, roster.name_at(event.unit, event.heard_before.value_or(end_of_log)));
+        notebook.note_event(end, event, roster.name_at(event.unit, event.raised_before.value_or(end_of_log)));
     }
 }
 
 std::string saved_notes(const NodeTarget& node, Document& head) {
     StoppedNode folder{node.bundle().value(), node.data()};
     const NodeConfig& config = folder.bundle.config;
-    const Recovered recovered = folder.store.recover();
+    const Recovered recovered = upgraded(folder.store.recover(), config.id);
     const SavedLog log{config, recovered, folder.store};
     head["mesh"] = hex_name(config.mesh);
     head["console"] = config.id;
@@ -121,6 +122,7 @@ std::string read_logbook_head(const NodeTarget& node) {
     for (auto& [key, label] : names.until) {
         label = {label.id, label.name};
     }
+    head["incident_began_at"] = log_extent(node).incident_began_at;
     head["labels"] = former_labels_to_json(names);
     const std::string notes = node.bundle() ? saved_notes(node, head) : running_notes(node, head);
     return to_line(head) + notes;

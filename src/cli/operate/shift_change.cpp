@@ -1,11 +1,11 @@
 #include "cli/operate/shift_change.h"
 
+#include <fmt/format.h>
+
 #include <nlohmann/json.hpp>
 
 #include "core/service/console/tagging.h"
-#include "daemon/api/command_goal.h"
 #include "daemon/api/documents.h"
-#include "daemon/http/url.h"
 
 namespace emberline {
 
@@ -21,10 +21,7 @@ bool has_failed(const nlohmann::json& command) {
 
 }  // namespace
 
-ShiftChange::ShiftChange(const NodeTarget& leaver, const NodeTarget* heir, Seconds timeout)
-    : leaver_(leaver),
-      heir_(heir),
-      wait_(std::chrono::ceil<std::chrono::seconds>(std::clamp<Seconds>(timeout, {}, patience_max))) {
+ShiftChange::ShiftChange(const NodeTarget& leaver, const NodeTarget* heir) : leaver_(leaver), heir_(heir) {
     if (heir == nullptr) {
         return;
     }
@@ -40,53 +37,20 @@ ShiftChange::ShiftChange(const NodeTarget& leaver, const NodeTarget* heir, Secon
     }
 }
 
-ApiReply ShiftChange::send_hand_off(const NodeTarget& console, const std::string& verb,
-                                    const std::string& subject, const std::string& cursor) const {
-    return call_node(
-        console.address(),
-        {.method = "POST",
-         .target = fmt::format("/v1/commands?subject={}&if_quiet_since={}&wait=delivered&timeout_s={}",
-                               url_encoded(subject), url_encoded(cursor), wait_.count()),
-         .body = verb,
-         .patience = wait_ + answer_patience});
-}
-
-void ShiftChange::hand_over(const nlohmann::json& held) const {
-    const std::string subject = held.at("subject");
-    const auto require_success = [&](const ApiReply& reply, std::string_view standing) {
-        if (!reply.ok()) {
-            const bool is_open = reply.is_refusal("timed_out") || !reply.failure.empty();
-            throw HandOverFailure(
-                is_open ? ExitCode::undecided : ExitCode::negative,
-                fmt::format("Not signed off: {} {}: {}", in_quotes(subject), standing, reply.problem()));
-        }
-    };
-    const ApiReply release = send_hand_off(leaver_, "release", subject, held.at("cursor"));
-    require_success(
-        release,
-        "is not known to be released; it may yet become free, and the other console must then take it");
-    if (heir_ != nullptr) {
-        require_success(
-            send_hand_off(*heir_, "take", subject, nlohmann::json::parse(release.body).at("cursor")),
-            "is released, but the other console is not known to hold it; take it there");
-    }
-}
-
-// A wait that is counted too long only makes the try expire sooner than the command itself.
-bool ShiftChange::offer(const nlohmann::json& passage, Clock::time_point asked) {
+// The leaver counted its waits at some time within `listing`. False if no further command may go.
+bool ShiftChange::offer(const nlohmann::json& passage, const Given& listing) {
     const Bytes payload = from_base64(passage.at("payload_base64"));
-    const auto waited = [&] {
-        return fmt::format("&waited_s={:f}",
-                           passage.at("waited_s").get<double>() + Seconds{Clock::now() - asked}.count());
+    const auto wait = [&](const char* name) {
+        return std::chrono::round<WallDuration>(Seconds{passage.at(name).get<double>()});
     };
-    const ApiReply reply =
-        call_node(heir_->address(),
-                  {.method = "POST",
-                   .target = fmt::format("/v1/commands?{}&wait=queued&timeout_s={}",
-                                         passage.at("query").get<std::string>(), answer_patience.count()),
-                   .body = {payload.begin(), payload.end()},
-                   .patience = 2 * answer_patience,
-                   .dated_query = waited});
+    const ApiReply reply = submit_to_node(
+        heir_->address(),
+        {.method = "POST",
+         .target = fmt::format("/v1/commands?{}&wait=queued&timeout_s={}",
+                               passage.at("query").get<std::string>(), answer_patience.count()),
+         .body = {payload.begin(), payload.end()},
+         .patience = 2 * answer_patience},
+        {listing.start.value() - wait("waited_max_s"), listing.end - wait("waited_min_s")});
     const Ticket ticket = passage.at("ticket");
     const auto answer = nlohmann::json::parse(reply.body, nullptr, false);
     if (!answer.contains("ticket")) {
@@ -95,7 +59,8 @@ bool ShiftChange::offer(const nlohmann::json& passage, Clock::time_point asked) 
     }
     under_way_[ticket] = answer.at("ticket");
     if (has_failed(answer)) {
-        return false;
+        has_offered_all_ = false;
+        return answer.at("urgent") == false;  // an older command must not go without the one that undoes it
     }
     offered_.insert(ticket);
     return true;
@@ -149,11 +114,12 @@ void ShiftChange::pass_commands() {
                   status.at("view") >= leaver_.ask("GET", "/v1/status").at("view") &&
                   !status.at("sources").get<std::set<NodeId>>().contains(leaver_id_);
     ask_heir();
-    const Clock::time_point asked = Clock::now();
+    const WallTime asked = WallClock::now();
+    const std::vector<nlohmann::json> passages =
+        leaver_.lines_of({.method = "POST", .target = "/v1/held/commands", .patience = answer_patience});
+    const Given listing{asked, WallClock::now()};
     has_offered_all_ = true;
-    for (const nlohmann::json& passage : leaver_.lines_of({.method = "POST",
-                                         .target = fmt::format("/v1/held/commands?dropped={}", is_dropped_),
-                                         .patience = answer_patience})) {
+    for (const nlohmann::json& passage : passages) {
         const Ticket ticket = passage.at("ticket");
         if (offered_.contains(ticket)) {
             continue;
@@ -161,9 +127,9 @@ void ShiftChange::pass_commands() {
         if (const nlohmann::json& reason = passage.at("stays_because"); reason.is_string()) {
             remarks_[ticket] = "it is not passed on, since " + reason.get<std::string>();
             has_offered_all_ = false;
-        } else if (!offer(passage, asked)) {
+        } else if (!offer(passage, listing)) {
             has_offered_all_ = false;
-            break;  // no later one may pass it
+            break;
         }
     }
     ask_heir();

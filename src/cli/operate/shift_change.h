@@ -6,24 +6,17 @@
 
 #include "cli/operate/node_target.h"
 #include "core/service/console/command.h"
+#include "daemon/http/boot_clock.h"
 
 namespace emberline {
-
-class HandOverFailure : public CommandFailure {
-public:
-    using CommandFailure::CommandFailure;
-};
 
 class ShiftChange {
 public:
     using Clock = std::chrono::steady_clock;
 
     // `heir` may be null. Throws InputError unless it is another console of the mesh, and signed on.
-    ShiftChange(const NodeTarget& leaver, const NodeTarget* heir, std::chrono::duration<double> timeout);
+    ShiftChange(const NodeTarget& leaver, const NodeTarget* heir);
 
-    // Releases one of /v1/held/subjects, and has any heir take it. Throws HandOverFailure, which says how it
-    // stands.
-    void hand_over(const nlohmann::json& held) const;
     // Gives the heir a try of each open command that may go, in order. Call it until is_complete().
     void pass_commands();
     // Of a command that the leaver has given up: an earlier run may have passed it on before that.
@@ -38,14 +31,11 @@ public:
     [[nodiscard]] std::string remark_on(Ticket ticket) const;
 
 private:
-    [[nodiscard]] ApiReply send_hand_off(const NodeTarget& console, const std::string& verb,
-                                         const std::string& subject, const std::string& cursor) const;
-    bool offer(const nlohmann::json& passage, Clock::time_point asked);
+    bool offer(const nlohmann::json& passage, const Given& listing);
     void ask_heir();
 
     const NodeTarget& leaver_;
     const NodeTarget* heir_;
-    std::chrono::seconds wait_;
     NodeId leaver_id_{};
     std::map<Ticket, Ticket> under_way_;  // with the heir's ticket
     std::set<Ticket> offered_;

@@ -4,7 +4,7 @@
 
 #include "core/base/require.h"
 #include "core/service/console/command_book.h"
-#include "daemon/host/bystanders.h"
+#include "daemon/host/owed_reports.h"
 
 namespace emberline {
 
@@ -28,7 +28,7 @@ StoppedNode::StoppedNode(Handover handover, const fs::path& bundle_folder, const
 const Logbook& StoppedNode::logbook(const RosterLog& roster) {
     Logbook& logbook = logbook_.emplace(data_folder_, bundle.config, &roster);
     WriteQueue never_saved;
-    const CommandBook book{store.recover().records, never_saved, Seed{}};
+    const CommandBook book{upgraded(store.recover(), bundle.config.id).records, never_saved, Seed{}};
     for (const auto& [sequence, command] : book.by_sequence()) {
         CommandUpdate progress = told_progress(command);
         mark_bystanders(command.submission, roster, progress);

@@ -2,8 +2,11 @@
 
 #include <fmt/core.h>
 
+#include <boost/algorithm/string.hpp>
 #include <nlohmann/json.hpp>
 
+#include "core/base/names.h"
+#include "daemon/host/unit_condition.h"
 #include "table/text.h"
 
 namespace emberline {
@@ -45,12 +48,29 @@ std::string heard_words(const json& unit) {
     return (unit.at("heard") == false ? "SILENT" : "unknown") + (age.is_null() ? "" : ", last " + ago(age));
 }
 
+bool is_in_trouble(const json& unit) {
+    const auto condition = from_name<Condition>(unit.at("condition").get<std::string>(), condition_names);
+    return condition.value_or(Condition::unchecked) <= Condition::astray;
+}
+
+std::string condition_words(const json& unit, bool may_name_topic) {
+    std::string words = text_in(unit.at("condition"));
+    words = words == "astray" ? "not as wanted" : boost::replace_all_copy(words, "_", " ");
+    if (words == "well") {
+        return "";
+    }
+    const bool names_topic =
+        may_name_topic && unit.at("by_topic").size() > 1 && !unit.at("condition_topic").is_null();
+    return (names_topic ? text_in(unit.at("condition_topic")) + " " : "") +
+           (is_in_trouble(unit) ? boost::to_upper_copy(words) : words);
+}
+
 std::string command_words(const json& unit) {
     const json& last = unit.at("last_command");
     if (last.is_null()) {
         return unit.at("last_command_known") == true ? "none" : "unknown";
     }
-    const json wanted = unit.value("wanted", json{});
+    const json& wanted = unit.at("wanted");
     const bool hides_trouble = !wanted.is_null() && wanted.at("index") != last.at("index") &&
                                wanted.at("receipt") != "done" && wanted.at("receipt") != "unknown";
     return hides_trouble ? fate_words(wanted) + "; then " + fate_words(last) : fate_words(last);

@@ -7,6 +7,8 @@
 
 #include "cli/operate/log_writer.h"
 #include "core/base/names.h"
+#include "core/service/admin/admin_record.h"
+#include "daemon/api/command_outcome.h"
 #include "table/text.h"
 
 namespace emberline {
@@ -59,6 +61,11 @@ bool describe_order(const Entry& entry, const Directory& units, const FormerLabe
                 changes.push_back(label_words(amendment.label));
             }
         }
+    } else if (read_order_as<NewIncident>(entry.payload) == NewIncident{entry.index - 1}) {
+        row.kind = "incident";
+        row.text = "a new incident begins";
+        row.outcome.clear();
+        return true;
     } else {
         return false;
     }
@@ -69,26 +76,10 @@ bool describe_order(const Entry& entry, const Directory& units, const FormerLabe
     return true;
 }
 
-std::string outcome_by(const std::string& receipts) {
-    std::set<std::string> states;
-    for (const nlohmann::json& receipt : nlohmann::json::parse(receipts)) {
-        if (!receipt.value("stands_by", false)) {
-            states.insert(receipt.at("state").get<std::string>());
-        }
-    }
-    if (states.contains("failed") || states.contains("cancelled")) {
-        return "failed";
-    }
-    if (states.contains("disputed")) {
-        return "unknown";
-    }
-    return states.size() == 1 && states.contains("done") ? "done" : "sent";
-}
-
 void describe_command(const Entry& entry, const EntryRecord& record, TimelineRow& row) {
     if (entry.verdict == Verdict::repeat) {
         row.outcome = "repeat";
-        row.detail = "another try of an earlier command, or of a cancelled one, so no unit acts on it";
+        row.detail = "another try of an earlier command, so no unit acts on it";
     } else if (entry.verdict == Verdict::overridden || entry.verdict == Verdict::forged) {
         row.outcome = "failed";
         row.detail = fmt::format("it is {}, so no unit acts on it", name_of(entry.verdict, verdict_names));
@@ -101,7 +92,8 @@ void describe_command(const Entry& entry, const EntryRecord& record, TimelineRow
             entry.targets.empty() && !entry.zone ? "it names no unit" : "no logbook has its receipts";
         row.detail += entry.verdict == Verdict::unproven ? "; it is unproven" : "";
     } else {
-        row.outcome = outcome_by(record.receipts);
+        row.outcome = outcome_of(
+            {{"state", "accepted"}, {"verdict", "applies"}, {"receipts", Document::parse(record.receipts)}});
         row.detail = receipts_in_words(entry, record);
     }
 }
@@ -126,6 +118,12 @@ std::optional<TimelineRow> entry_row(const LogLine& line, const Directory& units
     row.subject = printable(entry.subject);
     row.targets = entry.zone ? targets_of(entry) : names_of(entry.targets, units);
     describe_command(entry, record, row);
+    // The log tells this, with no receipts.
+    if (!entry.superseded_at.empty()) {
+        row.outcome = row.outcome == "sent" ? "overtaken" : row.outcome;
+        row.detail = fmt::format("superseded at {} by entry {}. {}", names_of(entry.superseded_at, units),
+                                 fmt::join(entry.superseded_by, ", "), row.detail);
+    }
     return row;
 }
 

@@ -42,6 +42,11 @@ void add_knowledge(LogLine& line, const LogLine& other) {
     if (doubt_of(other.entry.verdict) < doubt_of(line.entry.verdict)) {
         line.entry.verdict = other.entry.verdict;
     }
+    if (line.entry.may_be_superseded && !other.entry.may_be_superseded) {
+        line.entry.superseded_at = other.entry.superseded_at;
+        line.entry.superseded_by = other.entry.superseded_by;
+        line.entry.may_be_superseded = false;
+    }
     const EntryRecord own = line.record.value_or(EntryRecord{});
     const EntryRecord theirs = other.record.value_or(EntryRecord{});
     line.record = own.time.empty() || (own.estimated && has_exact_time(other)) ? theirs : own;
@@ -76,7 +81,7 @@ Directory names_then(const LogLine& line, std::span<TimelineSource* const> sourc
     const Entry& entry = line.entry;
     const FormerLabels& former = former_names_in(sources);
     std::map<NodeId, std::string> names{{entry.console, former.at(entry.console, entry.index, newest).name}};
-    for (const NodeId target : entry.targets) {
+    for (const NodeId target : entry.zone ? entry.superseded_at : entry.targets) {
         names[target] = former.at(target, entry.index, newest).name;
     }
     // A change of the roster goes by the names that it leaves, or else by those that it takes away.
@@ -107,7 +112,8 @@ Directory names_then(const LogLine& line, std::span<TimelineSource* const> sourc
 
 }  // namespace
 
-TimelineMerge::TimelineMerge(std::vector<TimelineSource> sources) : sources_(std::move(sources)) {
+TimelineMerge::TimelineMerge(std::vector<TimelineSource> sources, bool is_all)
+    : sources_(std::move(sources)) {
     // The newest roster gives the names.
     std::ranges::stable_sort(sources_, std::greater{},
                              [](const TimelineSource& source) { return source.head().orders.size(); });
@@ -117,6 +123,7 @@ TimelineMerge::TimelineMerge(std::vector<TimelineSource> sources) : sources_(std
             throw InputError(fmt::format("{} and {} are of different meshes; make a timeline of each",
                                          sources_.front().name(), source.name()));
         }
+        skipped_ = is_all ? 0 : std::max(skipped_, source.head().incident_began_at);
         names.insert(source.head().names.begin(), source.head().names.end());
     }
     for (const auto& [id, name] : names) {
@@ -200,7 +207,7 @@ LogLine TimelineMerge::combine(Sources& here, Sources& agreeing) {
         fmt::format(R"("cursor":"{}")", cursor_text({line.mesh, line.entry.index, line.entry.hash}));
     std::erase_if(here, [&](TimelineSource* source) {
         const bool may_add =
-            !has_exact_time(line) || line.entry.verdict == Verdict::unknown ||
+            !has_exact_time(line) || line.entry.verdict == Verdict::unknown || line.entry.may_be_superseded ||
             differ(line.record.value().time, source->exact_time()) ||
             !source->mentions(R"("receipts":null)") ||
             (line.entry.verdict == Verdict::unproven && !source->mentions(R"("verdict":"unproven")"));
@@ -278,7 +285,7 @@ std::optional<TimelineRow> TimelineMerge::row_of(const LogLine& line, const Sour
     if (row) {
         row->console_name = units.label_of(row->console).name;
     }
-    if (row && row->kind == "command") {
+    if (row && row->kind == "command" && index > skipped_) {
         note_sender(line, agreeing);
     }
     if (row && is_forked) {
@@ -288,19 +295,32 @@ std::optional<TimelineRow> TimelineMerge::row_of(const LogLine& line, const Sour
     return row;
 }
 
-// An event's console may have lacked a change of its unit's name that the timeline has before it.
+// An event has its unit's name at its place, or the later one that its console knew, since clocks place it
+// only roughly. Its note has the name that the unit knew, which is all that a logbook of release 3.0.0 can
+// give.
 TimelineRow TimelineMerge::named_before(LogIndex index, TimelineRow note) const {
-    const auto name_at = [&](LogIndex at) {
-        return printable(sources_.front().head().former_names.at(note.unit, at, units_).name);
-    };
-    if (note.unit != no_node && note.after + 1 < index && name_at(note.after + 1) != name_at(index)) {
-        note.targets = name_at(index);
+    const FormerLabels& former = sources_.front().head().former_names;
+    if (const std::string name =
+            printable(former.at(note.unit, std::max(index, note.after + 1), units_).name);
+        note.unit != no_node && !former.until.empty() && name != note.targets) {
+        note.detail += note.targets.empty() ? "" : "; its unit knew itself as " + note.targets;
+        note.targets = name;
     }
     return note;
 }
 
 std::vector<std::string> TimelineMerge::run(const RowHandler& on_row) try {
     auto note = notes_.begin();
+    const auto add = [&](const TimelineRow& row, double progress) {
+        for (; note != notes_.end() && goes_before(*note, row); ++note) {
+            if (row.index > skipped_ || note->after >= skipped_) {  // its clock may be off
+                on_row(named_before(row.index, *note), progress);
+            }
+        }
+        if (row.index > skipped_) {
+            on_row(row, progress);
+        }
+    };
     for (Sources here = at_next_index(); !here.empty(); here = at_next_index()) {
         last_index_ = here.front()->index().value();
         ++indexes_seen_;
@@ -311,10 +331,7 @@ std::vector<std::string> TimelineMerge::run(const RowHandler& on_row) try {
             first_fork_ = is_forked ? first_fork_.value_or(last_index_) : first_fork_;
             follow_time(line);
             if (const std::optional<TimelineRow> row = row_of(line, agreeing, is_forked)) {
-                for (; note != notes_.end() && goes_before(*note, *row); ++note) {
-                    on_row(named_before(row->index, *note), agreeing.front()->progress());
-                }
-                on_row(*row, agreeing.front()->progress());
+                add(*row, agreeing.front()->progress());
             }
         }
     }

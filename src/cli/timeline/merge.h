@@ -12,10 +12,12 @@ class TimelineMerge {
 public:
     using RowHandler = std::function<void(const TimelineRow&, double progress)>;
 
-    explicit TimelineMerge(std::vector<TimelineSource> sources);  // throws InputError, as run() does
+    // Unless `is_all`, it leaves out earlier incidents. Throws InputError, as run() does.
+    TimelineMerge(std::vector<TimelineSource> sources, bool is_all);
 
     [[nodiscard]] MeshId mesh() const { return sources_.front().mesh(); }
     [[nodiscard]] const Directory& units() const { return units_; }
+    [[nodiscard]] LogIndex skipped() const { return skipped_; }  // the last index that it leaves out
     // Gives a sentence for each way in which the timeline is incomplete or in doubt.
     std::vector<std::string> run(const RowHandler& on_row);
 
@@ -39,6 +41,7 @@ private:
 
     std::vector<TimelineSource> sources_;
     Directory units_;
+    LogIndex skipped_ = 0;
     std::vector<TimelineRow> notes_;  // by time
     // By console, the first and last of its entries that no logbook of its own accounts for.
     std::map<NodeId, std::pair<LogIndex, LogIndex>> unaccounted_;

@@ -92,6 +92,7 @@ void TimelineSource::read_head() {
         line.at("orders").get_to(head_.orders);
         head_.orders_through = line.at("orders_through");
         head_.inherited = line.value("inherited", LogIndex{});
+        head_.incident_began_at = line.value("incident_began_at", LogIndex{});
         for (next_line(); !line_.empty() && (line = nlohmann::json::parse(line_)).contains("kind");
              next_line()) {
             const TimelineRow& note = head_.notes.emplace_back(note_in(line)).row;

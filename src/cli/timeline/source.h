@@ -25,6 +25,7 @@ struct SourceHead {
     std::set<LogIndex> orders;    // those in force
     LogIndex orders_through = 0;  // that list is whole up to here
     LogIndex inherited = 0;       // but has none of so many first entries
+    LogIndex incident_began_at = 0;
     std::vector<SourceNote> notes;
     std::string notes_begin;  // its console's first start on that disk. A relay has none
 };

@@ -1,7 +1,7 @@
 // Shows a timeline a part at a time, since a browser takes minutes to lay out a whole incident.
 
 const ROWS_SHOWN = 500;
-const TROUBLE = new Set(["failed", "not sent", "unknown", "paused", "silent", "off"]);
+const TROUBLE = new Set(["failed", "overtaken", "not sent", "unknown", "paused", "silent", "off"]);
 const [KIND, TARGETS, OUTCOME] = [1, 6, 8];
 
 const byId = (id) => document.getElementById(id);

@@ -20,14 +20,6 @@ bool has_ending(const std::filesystem::path& path, std::string_view ending) {
     return boost::iequals(path.extension().string(), ending);
 }
 
-std::filesystem::path checked(const std::filesystem::path& path) {
-    if (!has_ending(path, ".csv") && !has_ending(path, ".html")) {
-        throw InputError(fmt::format("end {} in .csv for a spreadsheet, or in .html for a page",
-                                     in_quotes(path.filename().string())));
-    }
-    return path;
-}
-
 // With no "<", no text can end the script element that holds it.
 std::string script_text(const Document& document) {
     return boost::replace_all_copy(to_line(document), "<", "\\u003c");
@@ -35,23 +27,52 @@ std::string script_text(const Document& document) {
 
 }  // namespace
 
-TimelineFile::TimelineFile(const std::filesystem::path& path) : file_(checked(path)) {
-    if (has_ending(path, ".csv")) {
-        table_.emplace(file_.out(), std::initializer_list<std::string_view>{
-                                        "time_utc", "kind", "index", "console", "console_name", "text",
-                                        "targets", "subject", "outcome", "detail", "time_from"});
+TimelineFile::TimelineFile(std::filesystem::path path, std::streamoff page_bytes_max)
+    : path_(std::move(path)), page_bytes_max_(page_bytes_max) {
+    if (has_ending(path_, ".csv")) {
+        table_.emplace(parts_.emplace_back(path_).out(),
+                       std::initializer_list<std::string_view>{"time_utc", "kind", "index", "console",
+                                                               "console_name", "text", "targets", "subject",
+                                                               "outcome", "detail", "time_from"});
+    } else if (has_ending(path_, ".html")) {
+        begin_page();
     } else {
-        file_.out() << embedded::timeline_html << R"(<script type="application/json" id="data">{"rows":[)";
+        throw InputError(fmt::format("end {} in .csv for a spreadsheet, or in .html for a page",
+                                     in_quotes(path_.filename().string())));
     }
+}
+
+std::filesystem::path TimelineFile::path_of(std::size_t part) const {
+    return part == 1 ? path_
+                     : path_.parent_path() /
+                           fmt::format("{}-{}{}", path_.stem().string(), part, path_.extension().string());
+}
+
+std::vector<std::string> TimelineFile::names() const {
+    std::vector<std::string> names;
+    while (names.size() < parts_.size()) {
+        names.push_back(path_of(names.size() + 1));
+    }
+    return names;
+}
+
+void TimelineFile::begin_page() {
+    page_bytes_ = 0;
+    parts_.emplace_back(path_of(parts_.size() + 1)).out()
+        << embedded::timeline_html << R"(<script type="application/json" id="data">{"rows":[)";
 }
 
 void TimelineFile::add(const TimelineRow& row, const Directory& units) {
     const std::string name = printable(row.console_name.value_or(units.label_of(row.console).name));
     if (!table_) {
-        file_.out() << (std::exchange(has_rows_, true) ? "," : "")
-                    << script_text(Document::array({row.time, row.kind, row.index, row.console, name,
-                                                    row.text, row.targets, row.subject, row.outcome,
-                                                    row.detail, row.time_from}));
+        if (page_bytes_ >= page_bytes_max_) {
+            begin_page();
+        }
+        const std::string text =
+            script_text(Document::array({row.time, row.kind, row.index, row.console, name, row.text,
+                                         row.targets, row.subject, row.outcome, row.detail, row.time_from}));
+        parts_.back().out() << (page_bytes_ > 0 ? "," : "") << text;
+        page_bytes_ += std::ssize(text);
         return;
     }
     table_->text(row.time).text(row.kind);
@@ -66,12 +87,23 @@ void TimelineFile::finish(MeshId mesh, const std::vector<std::string>& gaps) {
         for (const std::string& gap : gaps) {
             add({.kind = "gap", .detail = gap}, {});
         }
-    } else {
-        file_.out() << fmt::format(R"(],"mesh":"{}","gaps":{}}}</script><script type="module">{}</script>)",
-                                   hex_name(mesh), script_text(gaps), embedded::timeline_js)
-                    << '\n';
     }
-    file_.finish();
+    for (std::size_t part = 1; DraftFile & file : parts_) {
+        std::vector<std::string> notes = gaps;
+        if (parts_.size() > 1) {
+            notes.push_back(fmt::format(
+                "This is part {} of {}, from {} to {}. Its counts and its search cover only this part.",
+                part++, parts_.size(), printable(path_.filename().string()),
+                printable(path_of(parts_.size()).filename().string())));
+        }
+        if (!table_) {
+            file.out() << fmt::format(
+                              R"(],"mesh":"{}","gaps":{}}}</script><script type="module">{}</script>)",
+                              hex_name(mesh), script_text(notes), embedded::timeline_js)
+                       << '\n';
+        }
+        file.finish();
+    }
 }
 
 }  // namespace emberline

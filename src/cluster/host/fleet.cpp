@@ -50,8 +50,8 @@ Fleet::Fleet(boost::asio::io_context& loop, const Scenario& scenario, const Flee
       shares_(options.shares),
       on_row_(std::move(on_row)),
       on_step_(std::move(on_step)) {
-    if (!scenario.ip_links.empty()) {
-        throw InputError("a cluster cannot play a scenario's IP links; `emberline sim` can");
+    if (!scenario.ip_links.empty() || scenario.acting.back() > Duration{}) {
+        throw InputError("a cluster cannot play a scenario's IP links or act_s; `emberline sim` can");
     }
     raise_descriptor_limit();
     const MeshKey medium_key = airlink::read_medium_key(options.medium.key_file);

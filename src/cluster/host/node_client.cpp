@@ -115,8 +115,13 @@ void NodeClient::on_entry(std::string_view line) {
 void NodeClient::on_command(std::string_view line) {
     const auto document = nlohmann::json::parse(line);
     const auto command = parse_number<std::size_t>(document.at("retry_key").get<std::string>());
-    if (command && document.at("confirmed") == true && unconfirmed_.erase(*command) > 0) {
-        on_row_(trace::Confirmed{.command = *command});
+    const auto is_over = [](const nlohmann::json& receipt) {
+        return receipt.at("state") == "done" || receipt.at("state") == "cancelled";
+    };
+    const bool is_superseded =
+        document.at("outcome") == "overtaken" && std::ranges::all_of(document.at("receipts"), is_over);
+    if (command && (document.at("confirmed") == true || is_superseded) && unconfirmed_.erase(*command) > 0) {
+        on_row_(trace::Confirmed{.command = *command, .is_superseded = is_superseded});
     }
     const auto found = command ? unaccepted_.find(*command) : unaccepted_.end();
     if (found == unaccepted_.end() || document.at("stamp").is_null()) {

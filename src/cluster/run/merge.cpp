@@ -86,7 +86,9 @@ struct Replay {
     void operator()(const trace::Refused& row) const { recorder.refused(row.command); }
     void operator()(const trace::Stamped& row) const { recorder.stamped(row.command, row.at, row.stamp); }
     void operator()(const trace::Accepted& row) const { recorder.accepted(row.command, row.at, row.stamp); }
-    void operator()(const trace::Confirmed& row) const { recorder.confirmed(row.command, row.at); }
+    void operator()(const trace::Confirmed& row) const {
+        row.is_superseded ? recorder.superseded(row.command) : recorder.confirmed(row.command, row.at);
+    }
     void operator()(Delivery row) const {
         row.boot = outages.boots_by(row.node, row.at);
         recorder.delivered(row);

@@ -2,15 +2,18 @@
 
 #include <initializer_list>
 #include <optional>
+#include <type_traits>
 
 #include "core/base/types.h"
 
 namespace emberline {
 
 // The first of the deadlines that are set.
-constexpr std::optional<Instant> earliest(std::initializer_list<std::optional<Instant>> deadlines) {
-    std::optional<Instant> first;
-    for (const std::optional<Instant>& deadline : deadlines) {
+template <class Time = Instant>
+constexpr std::optional<Time> earliest(
+    std::initializer_list<std::optional<std::type_identity_t<Time>>> deadlines) {
+    std::optional<Time> first;
+    for (const std::optional<Time>& deadline : deadlines) {
         if (deadline && (!first || *deadline < *first)) {
             first = deadline;
         }

@@ -3,8 +3,8 @@
 
 namespace emberline {
 
-inline constexpr unsigned wire_format_version = 5;
-inline constexpr unsigned disk_format_version = 5;
+inline constexpr unsigned wire_format_version = 6;
+inline constexpr unsigned disk_format_version = 6;
 
 // Each format only adds to the one before, so an older folder needs nothing but its new number.
 constexpr bool reads_disk_format(unsigned version) {

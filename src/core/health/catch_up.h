@@ -19,10 +19,12 @@ public:
     void ask(Instant now, Stamp mesh_time, PulseRequest& pulses);
     void hear(Stamp mesh_time, const Notice& notice);
 
+    void enter_history() { owed_.reset(); }
+
     // The log's tip when it got that proof. Nothing until then.
     [[nodiscard]] std::optional<LogIndex> owed() const { return owed_; }
     [[nodiscard]] bool is_caught_up() const {
-        return owed_ && log_.delivered() >= *owed_ && !order_.is_stranded();
+        return owed_ && log_.delivered() >= *owed_ && !order_.is_halted();
     }
 
 private:

@@ -35,6 +35,8 @@ public:
     void look(Instant now, Stamp mesh_time);
     // An idle order is made to pass the present, unless it has yet to pass the time of an earlier call.
     void renew_evidence(Stamp mesh_time);
+    // What it has proved was of the history that it leaves.
+    void enter_history();
     void hear_notice(Stamp mesh_time, const Notice& notice);
     // A target's receipts through `index`, from the boot with that tag.
     void hear_receipts(Stamp mesh_time, NodeId target, BootTag tag, LogIndex index);

@@ -17,8 +17,14 @@ constexpr Duration tending_gap = 1s;
 
 }  // namespace
 
-Gateway::Gateway(const GatewayContext& context)
+Gateway::Gateway(const GatewayContext& context, Gateway* before)
     : host_(context), recent_(context.order), air_queue_(recent_) {
+    if (before != nullptr) {
+        effects_.ended = before->effects_.ended;
+        for (const StreamId id : before->streams_ | std::views::keys) {
+            effects_.ended.emplace_back(id, Ending::key_changed);
+        }
+    }
     host_.order.watch_messages([this](const Message& message) { keep(message); });
     // Making a rider uses up what it says, so the peers overhear the radio's.
     host_.health.watch_riders([this](ByteView rider) {
@@ -37,9 +43,9 @@ void Gateway::open(Instant now, StreamId id, const Session& session) {
         end(id, Ending::too_many);
         return;
     }
-    streams_[id] = std::make_unique<Stream>(
-        Stream{session, Flow{now}, LiveSync{host_.order, recent_}, NoticeSync{host_.notices, now},
-               LogSync{host_.order, host_.log, host_.forks, *radio_, session.peer}});
+    streams_[id] = std::make_unique<Stream>(Stream{session, Flow{now}, LiveSync{host_.order, recent_},
+                                                   NoticeSync{host_.notices, now},
+                                                   LogSync{host_.order, host_.log, *radio_, session.peer}});
 }
 
 void Gateway::close(StreamId id) {
@@ -54,7 +60,8 @@ void Gateway::end(StreamId id, Ending ending) {
 // A revoked peer is shut out by this: it lacks the next key.
 bool Gateway::holds_key_of(const Stream& stream) const {
     const auto held = host_.keys.keys().find(stream.session.key_number);
-    return held != host_.keys.keys().end() && held->second == stream.session.key;
+    return held != host_.keys.keys().end() && held->second == stream.session.key &&
+           stream.session.history == host_.keys.history();
 }
 
 void Gateway::follow_view() {

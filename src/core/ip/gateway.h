@@ -29,7 +29,8 @@ struct GatewayContext {
 // A node's end of all its streams. Like the rest of the core it has no I/O: its host moves the packets.
 class Gateway final : public GatewayFeed {
 public:
-    explicit Gateway(const GatewayContext& context);
+    // A gateway lasts for one history. It ends the streams of the one `before`.
+    explicit Gateway(const GatewayContext& context, Gateway* before = nullptr);
     ~Gateway() override;
     Gateway(const Gateway&) = delete;
     Gateway& operator=(const Gateway&) = delete;

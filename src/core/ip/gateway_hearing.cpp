@@ -57,8 +57,7 @@ void Gateway::hear(Instant now, StreamId id, ByteView bytes) {
     stream.ways.hear(*packet);
     hear_receipts(now, *packet);
     hear_riders(now, stream, *packet);
-    if (packet->key == stream.session.key_number && packet->key > host_.keys.number() &&
-        !host_.keys.doubts_keys_of(now, packet->view)) {
+    if (packet->key == stream.session.key_number && packet->key > host_.keys.number()) {
         host_.keys.hear_key(now, packet->key);
     }
 }
@@ -127,10 +126,7 @@ void Gateway::hear_receipts(Instant now, const Packet& packet) {
 }
 
 void Gateway::hear_riders(Instant now, const Stream& stream, const Packet& packet) {
-    const ViewNumber view = host_.order.membership().number;
-    // A census answer names an entry by its index. A node in view 0 has none yet.
-    const bool is_apart = are_of_two_histories(packet.view, view) && std::min(packet.view, view) > 0;
-    if (is_apart || stream.flow.round_trip().value_or(Duration::max()) > fresh_trip_max) {
+    if (stream.flow.round_trip().value_or(Duration::max()) > fresh_trip_max) {
         return;
     }
     for (const Bytes& rider : packet.riders) {

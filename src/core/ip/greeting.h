@@ -4,10 +4,11 @@
 #include <string_view>
 
 #include "core/link/key_feed.h"
+#include "core/wire/history_call.h"
 
 namespace emberline::ip {
 
-inline constexpr std::size_t greeting_bytes_max = 256;
+inline constexpr std::size_t greeting_bytes_max = 1024;
 
 struct Greeting {
     MeshId mesh{};
@@ -16,11 +17,14 @@ struct Greeting {
     // Only in a second greeting, for a peer that has missed a change: the key in use, which only that one can
     // read.
     std::optional<OfferedWrap> wrap;
-    // These say of which history those keys are, as a history call does on the radio.
+    // These say of which log those keys are, as a key call does on the radio.
     ViewNumber view = 0;
-    AdminNumber own_since = 0;
-    bool knows_of_split = false;
     bool order_works = false;
+    HistoryName history = 0;
+    HistoryQuestion question;
+    // Only in a second greeting, to a peer in another history.
+    Bytes history_call;
+    Bytes letter;
     bool operator==(const Greeting&) const = default;
 };
 
@@ -31,12 +35,11 @@ struct Greeting {
 
 // Why those two can have no link, whatever their keys.
 [[nodiscard]] std::optional<std::string_view> obstacle(const Greeting& ours, const Greeting& theirs);
-// The newest that both hold. A link is thus under the next key before the mesh changes to it.
+// The newest that both hold, in one history. A link is thus under the next key before the mesh changes to it.
 [[nodiscard]] std::optional<KeyNumber> common_key(const Greeting& ours, const Greeting& theirs);
 
 // Takes what a peer has said in the clear, when the two have found no key to share.
-void hear_refused(Instant now, KeyFeed& keys, NodeId self, ViewNumber view, const Greeting& theirs,
-                  bool has_dialled);
+void hear_refused(Instant now, KeyFeed& keys, NodeId self, const Greeting& theirs, bool has_dialled);
 
 // TLS proves that both ends have this. It covers the greetings, so nobody can have changed them on the way.
 using SharedKey = std::array<std::uint8_t, 32>;

@@ -21,15 +21,11 @@ void LogSync::hear(Instant now, const Packet& packet, const Flow& flow) {
     their_tip_ = packet.report ? packet.report->claim.tip.index : their_tip_;
     owes_checkpoint_ = owes_checkpoint_ || packet.wants_checkpoint;
     owed_ = packet.want ? packet.want : owed_;
-    if (ProxyFetcher* const errands =
-            packet.want && !forks_.is_apart(peer_) ? radio_.errands(now) : nullptr) {
+    if (ProxyFetcher* const errands = packet.want ? radio_.errands(now) : nullptr) {
         errands->hear_peer(now, peer_, packet.want.value());
     }
     take_entries(now, packet);
     const Progress theirs{packet.view, packet.commit_point.messages};
-    if (theirs > progress() && !radio_.hear_lead(now, packet.view)) {
-        return;
-    }
     if (!packet.checkpoint.empty() && checkpoints_asked_ > 0) {
         order_.adopt(now, packet.checkpoint);
     }
@@ -88,10 +84,10 @@ void LogSync::write(Instant now, Packet& packet, const Flow& flow, bool may_fetc
         return;
     }
     packet.wants_checkpoint = std::exchange(wants_checkpoint_, false);
-    if (std::exchange(owes_checkpoint_, false) && radio_.may_give_checkpoint(now)) {
+    if (std::exchange(owes_checkpoint_, false) && !log_.is_halted()) {
         packet.checkpoint = order_.checkpoint(false);
     }
-    if (may_fetch && !is_fetching() && !forks_.is_apart(peer_) && now >= fetches_from_) {
+    if (may_fetch && !is_fetching() && now >= fetches_from_) {
         ask(now, packet);
     }
     serve(now, packet, flow.refill_room());

@@ -10,8 +10,8 @@ namespace emberline::ip {
 // It shares the radio's errands, so an entry passes any row of nodes that lack it, whatever joins them.
 class LogSync {
 public:
-    LogSync(OrderFeed& order, LogFeed& log, const ForkWatch& forks, Transport& radio, NodeId peer)
-        : order_(order), log_(log), forks_(forks), radio_(radio), peer_(peer) {}
+    LogSync(OrderFeed& order, LogFeed& log, Transport& radio, NodeId peer)
+        : order_(order), log_(log), radio_(radio), peer_(peer) {}
 
     void hear(Instant now, const Packet& packet, const Flow& flow);
     // `may_fetch`: no other peer is sending entries.
@@ -34,7 +34,6 @@ private:
 
     OrderFeed& order_;
     LogFeed& log_;
-    const ForkWatch& forks_;
     Transport& radio_;
     NodeId peer_;
 

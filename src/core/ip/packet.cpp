@@ -1,11 +1,14 @@
 #include "core/ip/packet.h"
 
+#include "core/base/two_way.h"
 #include "core/coding/fragment.h"
 #include "core/transport/sync/notice_codec.h"
 
 namespace emberline::ip {
 
 namespace {
+
+using namespace two_way;
 
 constexpr unsigned instant_bits = 64;
 constexpr unsigned digest_bits = 32;
@@ -16,209 +19,132 @@ constexpr unsigned near_order = 8;
 constexpr std::int64_t instant_max = std::int64_t{1} << 60;
 constexpr std::uint64_t count_max = std::uint64_t{1} << 48U;
 constexpr int backlog_max = 1 << 16;
+constexpr Range counts{count_max, count_order};
 
-void write_list(BitWriter& out, const auto& items, const auto& write_item) {
-    out.number(items.size());
-    std::ranges::for_each(items, write_item);
+void code_instant(auto& io, auto& instant) {
+    const std::int64_t count = bits(io, instant.time_since_epoch().count(), instant_bits);
+    check(io, count >= -instant_max && count <= instant_max);
+    set(io, instant, Instant{Duration{count}});
 }
 
-void read_list(BitReader& in, std::size_t size_max, const auto& read_item) {
-    for (auto left = in.number_up_to(size_max); left > 0 && in.ok(); --left) {
-        read_item();
-    }
-}
-
-void write_optional(BitWriter& out, const auto& value, const auto& write_value) {
-    out.flag(value.has_value());
-    if (value) {
-        write_value(*value);
-    }
-}
-
-std::int64_t within(BitReader& in, std::int64_t value, std::int64_t least, std::int64_t most) {
-    return least <= value && value <= most ? value : static_cast<std::int64_t>(in.fail());
-}
-
-void write_instant(BitWriter& out, Instant instant) {
-    out.bits(static_cast<std::uint64_t>(instant.time_since_epoch().count()), instant_bits);
-}
-
-Instant read_instant(BitReader& in) {
-    return Instant{
-        Duration{within(in, static_cast<std::int64_t>(in.bits(instant_bits)), -instant_max, instant_max)}};
-}
-
-Stamp read_offset(BitReader& in) {
-    return within(in, in.signed_number(near_order), -clock_offset_max, clock_offset_max);
+Stamp code_offset(auto& io, Stamp offset) {
+    return unzigzag(number(io, zigzag(offset), {zigzag(clock_offset_max), near_order}));
 }
 
 // Stamps are written as their distance from the packet's time.
-Stamp read_stamp(BitReader& in, Stamp time) {
-    return within(in, time + read_offset(in), 0, slot_limit - 1);
+void code_stamp(auto& io, auto& stamp, Stamp time) {
+    set(io, stamp, time + code_offset(io, stamp - time));
+    check(io, stamp >= 0 && stamp < slot_limit);
 }
 
-Bytes read_bytes(BitReader& in) {
-    const ByteView bytes = in.blob();
-    return {bytes.begin(), bytes.end()};
-}
-
-void write_head(BitWriter& out, const Packet& packet) {
-    write_instant(out, packet.timing.sent);
-    write_optional(out, packet.timing.echo, [&](Instant echo) { write_instant(out, echo); });
-    out.number(packet.timing.bytes_heard, time_order);
-    out.number(packet.time, time_order);
-    out.number(packet.key);
-    out.number(packet.view);
-    out.bits(packet.digest, digest_bits);
-    out.number(packet.worst_backlog);
-    out.flag(packet.lacks_a_message);
-    out.flag(packet.wants_checkpoint);
-    for (const Tally& tally : {packet.commit_point, packet.holding}) {
-        out.signed_number(tally.through - packet.time, near_order);
-        out.number(tally.messages, count_order);
+void code_head(auto& io, auto& packet) {
+    code_instant(io, packet.timing.sent);
+    maybe(io, packet.timing.echo, [&](auto& echo) { code_instant(io, echo); });
+    number(io, packet.timing.bytes_heard, {.order = time_order});
+    number(io, packet.time, {slot_limit - 1, time_order});
+    number(io, packet.key);
+    number(io, packet.view);
+    bits(io, packet.digest, digest_bits);
+    number(io, packet.worst_backlog, {backlog_max});
+    flag(io, packet.lacks_a_message);
+    flag(io, packet.wants_checkpoint);
+    for (auto* const tally : {&packet.commit_point, &packet.holding}) {
+        code_stamp(io, tally->through, packet.time);
+        number(io, tally->messages, counts);
     }
-    write_list(out, packet.watermarks, [&](const auto& source) {
-        out.number(source.first);
-        out.signed_number(source.second.clock - packet.time, near_order);
-        out.number(source.second.count, count_order);
+    list(io, packet.watermarks, {consoles_max}, [&](auto& source) {
+        number(io, source.first, {consoles_max - 1});
+        code_stamp(io, source.second.clock, packet.time);
+        number(io, source.second.count, counts);
     });
-    write_list(out, packet.held, [&](const auto& voter) {
-        out.number(voter.first);
-        out.signed_number(voter.second - packet.time, near_order);
-    });
-}
-
-void read_head(BitReader& in, Packet& packet) {
-    packet.timing.sent = read_instant(in);
-    packet.timing.echo = in.flag() ? std::optional{read_instant(in)} : std::nullopt;
-    packet.timing.bytes_heard = in.number(time_order);
-    packet.time = static_cast<Stamp>(in.number_up_to(slot_limit - 1, time_order));
-    packet.key = static_cast<KeyNumber>(in.number_up_to(std::numeric_limits<KeyNumber>::max()));
-    packet.view = static_cast<ViewNumber>(in.number_up_to(std::numeric_limits<ViewNumber>::max()));
-    packet.digest = static_cast<std::uint32_t>(in.bits(digest_bits));
-    packet.worst_backlog = static_cast<int>(in.number_up_to(backlog_max));
-    packet.lacks_a_message = in.flag();
-    packet.wants_checkpoint = in.flag();
-    for (Tally* const tally : {&packet.commit_point, &packet.holding}) {
-        *tally = {read_stamp(in, packet.time), in.number_up_to(count_max, count_order)};
-    }
-    read_list(in, consoles_max, [&] {
-        const auto source = static_cast<SourceIndex>(in.number_up_to(consoles_max - 1));
-        packet.watermarks[source] = {read_stamp(in, packet.time), in.number_up_to(count_max, count_order)};
-    });
-    read_list(in, voters_max, [&] {
-        const auto voter = static_cast<VoterIndex>(in.number_up_to(voters_max - 1));
-        packet.held[voter] = read_stamp(in, packet.time);
+    list(io, packet.held, {voters_max}, [&](auto& voter) {
+        number(io, voter.first, {voters_max - 1});
+        code_stamp(io, voter.second, packet.time);
     });
 }
 
-void write_report(BitWriter& out, const Report& report) {
-    out.bits(static_cast<std::uint64_t>(report.boot), boot_bits);
-    out.bits(report.badge.code(), Badge::bits);
-    write_claim(out, report.claim);
-    write_name(out, report.clock);
-    write_optional(out, report.lead, [&](const ClockLead& lead) {
-        write_name(out, lead.ahead);
-        write_name(out, lead.behind);
-        out.signed_number(lead.ticks, near_order);
+void code_fork_claim(BitWriter& out, const ForkWatch::Claim& claim) {
+    write_claim(out, claim);
+}
+
+void code_fork_claim(BitReader& in, ForkWatch::Claim& claim) {
+    claim = read_claim(in);
+}
+
+void code_report(auto& io, auto& report) {
+    bits(io, report.boot, boot_bits);
+    set(io, report.badge, Badge{bits(io, report.badge.code(), Badge::bits)});
+    code_fork_claim(io, report.claim);
+    bits(io, report.clock, clock_name_bits);
+    maybe(io, report.lead, [&](auto& lead) {
+        bits(io, lead.ahead, clock_name_bits);
+        bits(io, lead.behind, clock_name_bits);
+        set(io, lead.ticks, code_offset(io, lead.ticks));
     });
-    write_list(out, report.ways, [&](const auto& way) {
-        out.bits(static_cast<std::uint64_t>(way.first), node_bits);
-        out.number(way.second, near_order);
+    list(io, report.ways, {consoles_max}, [&](auto& way) {
+        bits(io, way.first, node_bits);
+        number(io, way.second, {way_frames_max, near_order});
     });
 }
 
-Report read_report(BitReader& in) {
-    Report report{BootId{in.bits(boot_bits)}, Badge{static_cast<std::uint16_t>(in.bits(Badge::bits))},
-                  read_claim(in), read_name(in)};
-    if (in.flag()) {
-        report.lead = ClockLead{read_name(in), read_name(in), read_offset(in)};
-    }
-    read_list(in, consoles_max, [&] {
-        const auto console = static_cast<NodeId>(in.bits(node_bits));
-        report.ways[console] = static_cast<unsigned>(in.number_up_to(way_frames_max, near_order));
-    });
-    return report;
+void code_message(auto& io, auto& message, Stamp time) {
+    number(io, message.source_index, {consoles_max - 1});
+    code_stamp(io, message.stamp, time);
+    number(io, message.place, {places_max});
+    number(io, message.kind, {static_cast<std::uint64_t>(message_kind_max)});
+    blob(io, message.body);
+    check(io, !message.body.empty() && message.body.size() <= message_bytes_max &&
+                  message.place + fragment_count(message.body.size()) <= places_max);
 }
 
-void write_message(BitWriter& out, const Message& message, Stamp time) {
-    out.number(message.source_index);
-    out.signed_number(message.stamp - time, near_order);
-    out.number(message.place);
-    out.number(static_cast<std::uint64_t>(message.kind));
-    out.blob(message.body);
+void code_notice(BitWriter& out, const Notice& notice) {
+    out.blob(encode_notice(notice));
 }
 
-Message read_message(BitReader& in, Stamp time) {
-    Message message{static_cast<SourceIndex>(in.number_up_to(consoles_max - 1)), read_stamp(in, time),
-                    static_cast<std::uint16_t>(in.number_up_to(places_max)),
-                    static_cast<MessageKind>(in.number_up_to(static_cast<std::uint64_t>(message_kind_max))),
-                    read_bytes(in)};
-    if (message.body.empty() || message.body.size() > message_bytes_max ||
-        message.place + fragment_count(message.body.size()) > places_max) {
-        in.fail();
-    }
-    return message;
+void code_notice(BitReader& in, Notice& notice) {
+    BitReader own{in.blob()};
+    notice = read_notice(own);
+    check(in, own.ok());
 }
 
-void write_repair(BitWriter& out, const Packet& packet) {
-    write_list(out, packet.notices, [&](const Notice& notice) { out.blob(encode_notice(notice)); });
-    write_optional(out, packet.inventory, [&](const auto& inventory) {
-        write_list(out, inventory, [&](std::uint64_t print) { out.bits(print, hash_bits); });
+void code_repair(auto& io, auto& packet) {
+    list(io, packet.notices, {inventory_max}, [&](auto& notice) { code_notice(io, notice); });
+    maybe(io, packet.inventory, [&](auto& inventory) {
+        list(io, inventory, {inventory_max}, [&](auto& print) { bits(io, print, hash_bits); });
     });
-    out.blob(packet.checkpoint);
-    write_optional(out, packet.want, [&](IndexRange want) {
-        out.number(want.first, count_order);
-        out.number(want.last - want.first, near_order);
+    blob(io, packet.checkpoint);
+    maybe(io, packet.want, [&](auto& want) {
+        number(io, want.first, counts);
+        number(io, want.last, {want.first + wanted_entries_max - 1, near_order, want.first});
     });
-    write_optional(out, packet.entries, [&](const Entries& entries) {
-        out.number(entries.first, count_order);
-        out.flag(entries.is_last);
-        write_list(out, entries.packed, [&](const Bytes& entry) { out.blob(entry); });
+    maybe(io, packet.entries, [&](auto& entries) {
+        number(io, entries.first, counts);
+        flag(io, entries.is_last);
+        list(io, entries.packed, {wanted_entries_max}, [&](auto& entry) { blob(io, entry); });
     });
 }
 
-void read_repair(BitReader& in, Packet& packet) {
-    read_list(in, inventory_max, [&] {
-        BitReader notice{in.blob()};
-        packet.notices.push_back(read_notice(notice));
-        if (!notice.ok()) {
-            in.fail();
-        }
+void code_packet(auto& io, auto& packet) {
+    code_head(io, packet);
+    maybe(io, packet.report, [&](auto& report) { code_report(io, report); });
+    list(io, packet.messages, {packet_bytes_max},
+         [&](auto& message) { code_message(io, message, packet.time); });
+    code_repair(io, packet);
+    list(io, packet.receipts, {receipts_max}, [&](auto& addressed) {
+        auto& [console, receipt] = addressed;
+        bits(io, console, node_bits);
+        number(io, receipt.index, counts);
+        code_statement(io, receipt);
+        bits(io, receipt.mac, receipt_mac_bits);
     });
-    if (in.flag()) {
-        std::vector<std::uint64_t>& inventory = packet.inventory.emplace();
-        read_list(in, inventory_max, [&] { inventory.push_back(in.bits(hash_bits)); });
-    }
-    packet.checkpoint = read_bytes(in);
-    if (in.flag()) {
-        const LogIndex first = in.number_up_to(count_max, count_order);
-        packet.want = IndexRange{first, first + in.number_up_to(wanted_entries_max - 1, near_order)};
-    }
-    if (in.flag()) {
-        Entries entries{.first = in.number_up_to(count_max, count_order), .is_last = in.flag()};
-        read_list(in, wanted_entries_max, [&] { entries.packed.push_back(read_bytes(in)); });
-        packet.entries = std::move(entries);
-    }
+    list(io, packet.riders, {riders_max}, [&](auto& rider) { blob(io, rider); });
 }
 
 }  // namespace
 
 Bytes encode_packet(const Packet& packet) {
     BitWriter out;
-    write_head(out, packet);
-    write_optional(out, packet.report, [&](const Report& report) { write_report(out, report); });
-    write_list(out, packet.messages,
-               [&](const Message& message) { write_message(out, message, packet.time); });
-    write_repair(out, packet);
-    write_list(out, packet.receipts, [&](const auto& addressed) {
-        const auto& [console, receipt] = addressed;
-        out.bits(static_cast<std::uint64_t>(console), node_bits);
-        out.number(receipt.index, count_order);
-        write_statement(out, receipt);
-        out.bits(static_cast<std::uint64_t>(receipt.mac), receipt_mac_bits);
-    });
-    write_list(out, packet.riders, [&](const Bytes& rider) { out.blob(rider); });
+    code_packet(out, packet);
     return std::move(out).take();
 }
 
@@ -228,20 +154,7 @@ std::optional<Packet> decode_packet(ByteView bytes) {
     }
     BitReader in{bytes};
     Packet packet;
-    read_head(in, packet);
-    if (in.flag()) {
-        packet.report = read_report(in);
-    }
-    read_list(in, packet_bytes_max, [&] { packet.messages.push_back(read_message(in, packet.time)); });
-    read_repair(in, packet);
-    read_list(in, receipts_max, [&] {
-        const auto console = static_cast<NodeId>(in.bits(node_bits));
-        TargetReceipt receipt{in.number_up_to(count_max, count_order)};
-        read_statement(in, receipt);
-        receipt.mac = static_cast<ReceiptMac>(in.bits(receipt_mac_bits));
-        packet.receipts.emplace_back(console, std::move(receipt));
-    });
-    read_list(in, riders_max, [&] { packet.riders.push_back(read_bytes(in)); });
+    code_packet(in, packet);
     return in.ok() && in.bits_left() < 8 ? std::optional{std::move(packet)} : std::nullopt;
 }
 

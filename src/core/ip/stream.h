@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "core/base/history.h"
 #include "core/port/mesh_keys.h"
 
 namespace emberline::ip {
@@ -18,12 +19,13 @@ struct Session {
     KeyNumber key_number = 0;
     MeshKey key{};  // the peer has proven that it has this
     bool has_dialled = false;
+    HistoryName history = 0;  // of both
 };
 
 enum class Ending : std::uint8_t { silent, malformed, key_changed, too_many };
 inline constexpr std::array<std::string_view, 4> ending_words{
-    "the peer has stopped answering", "the peer sent a malformed packet", "the mesh's key has changed",
-    "this node has too many links"};
+    "the peer has stopped answering", "the peer sent a malformed packet",
+    "the mesh's key or history has changed", "this node has too many links"};
 
 struct StreamEffects {
     std::vector<std::pair<StreamId, Bytes>> packets;  // to send, whole and in order

@@ -45,22 +45,27 @@ void KeyAnswerer::hear_opened(Instant now, NodeId sender) {
 }
 
 KeyAnswerer::News KeyAnswerer::hear_unopened(Instant now, ByteView frame) {
+    // A key belongs to its history, so none passes to another.
+    const std::uint16_t own = short_name(keys_.history());
     const std::optional<Label> label = read_label(frame);
     if (!label) {
-        if (const std::optional<KeyAnswer> answer = read_key_answer(frame)) {
+        if (const std::optional<KeyAnswer> answer = read_key_answer(frame);
+            answer && answer->history == own) {
             return hear_answer(now, *answer);
         }
-        if (const std::optional<HistoryCall> call = read_history_call(config_.mesh, frame)) {
+        if (const std::optional<KeyCall> call = read_key_call(config_.mesh, frame);
+            call && call->history == own) {
             hear_call(now, *call);
         }
         return News::none;
     }
-    if (label->form != LabelForm::full || label->version != wire_format_version) {
+    if (label->form != LabelForm::full || label->version != wire_format_version ||
+        label->origin.history != own) {
         return News::none;
     }
     if (label->origin.key < keys_.number()) {
         hear_older(now, label->origin.node, label->origin.view);
-    } else if (label->origin.key > keys_.number() && !keys_.doubts_keys_of(now, label->origin.view)) {
+    } else if (label->origin.key > keys_.number()) {
         keys_.hear_of_later_key(now);
         if (now > opened_ + deafness) {
             calls_until_ = now + ask_lifetime;
@@ -87,7 +92,7 @@ void KeyAnswerer::hear_older(Instant now, NodeId sender, ViewNumber view) {
 }
 
 // Unlike a hello, a call is from this mesh. One that counts on is no replay either.
-void KeyAnswerer::hear_call(Instant now, const HistoryCall& call) {
+void KeyAnswerer::hear_call(Instant now, const KeyCall& call) {
     const auto asker = askers_.find(call.node);
     if (asker == askers_.end() || call.key >= keys_.number()) {
         return;
@@ -106,9 +111,6 @@ void KeyAnswerer::hear_call(Instant now, const HistoryCall& call) {
 }
 
 KeyAnswerer::News KeyAnswerer::hear_answer(Instant now, const KeyAnswer& answer) {
-    if (keys_.doubts_keys_of(now, answer.view)) {
-        return News::none;
-    }
     News news = News::none;
     for (const auto& [node, offered] : answer.wraps) {
         if (const KeyNumber before = keys_.number(); node == config_.id) {
@@ -149,23 +151,25 @@ std::optional<Instant> KeyAnswerer::answer_due(Instant now) const {
 }
 
 Bytes KeyAnswerer::call(Instant now, ViewNumber view) {
-    HistoryCall call{config_.id, config_.orders.own_since, view, keys_.number()};
+    KeyCall call{config_.id, view, keys_.number(), short_name(keys_.history())};
     if (calls_until_) {
         calling_.spend(now);
     } else {
         call.unprompted = ++unprompted_;
         next_unprompted_ = now + unprompted_gap.after(0, random_);
     }
-    return write_history_call(config_.mesh, call);
+    return write_key_call(config_.mesh, call);
 }
 
 Bytes KeyAnswerer::answer(Instant now, ViewNumber view, const OrderFeed& order) {
-    KeyAnswer answer{.number = keys_.number(), .view = view, .order_works = keys_.order_works()};
+    KeyAnswer answer{.number = keys_.number(),
+                     .view = view,
+                     .order_works = keys_.order_works(),
+                     .history = short_name(keys_.history())};
     for (auto& asker : askers_) {
         if (answer.wraps.size() < key_answer_wraps_max && is_owed(now, asker)) {
             answer.wraps[asker.first] = {keys_.wrap_for(asker.first).value(),
-                                         sitting_at(order.membership().sittings, asker.second.view),
-                                         order.went_on_at(asker.second.view)};
+                                         sitting_at(order.membership().sittings, asker.second.view)};
             answer.wraps[asker.first] = tagged_wrap(keys_.keys().at(answer.number), answer, asker.first);
             asker.second.pace.spend(now);
             const Instant again = asker.second.pace.next();

@@ -3,7 +3,7 @@
 #include "core/base/random.h"
 #include "core/link/key_feed.h"
 #include "core/replica/order/order_feed.h"
-#include "core/wire/key_answer.h"
+#include "core/wire/key_call.h"
 
 namespace emberline {
 
@@ -48,7 +48,7 @@ private:
     };
 
     void hear_older(Instant now, NodeId sender, ViewNumber view);
-    void hear_call(Instant now, const HistoryCall& call);
+    void hear_call(Instant now, const KeyCall& call);
     [[nodiscard]] News hear_answer(Instant now, const KeyAnswer& answer);
     [[nodiscard]] bool is_owed(Instant now, const std::pair<const NodeId, Asker>& asker) const;
 

@@ -2,8 +2,8 @@
 
 #include <optional>
 
+#include "core/base/history.h"
 #include "core/port/config.h"
-#include "core/wire/history_call.h"
 #include "core/wire/key_answer.h"
 
 namespace emberline {
@@ -17,6 +17,9 @@ public:
     // Frames are sealed under the first, and opened under any. They change only before an on_change().
     [[nodiscard]] const MeshKeys& keys() const { return keys_; }
     [[nodiscard]] KeyNumber number() const { return keys_.begin()->first; }
+    // The node's own. A transport lasts for one history.
+    [[nodiscard]] HistoryName history() const { return history_; }
+    void set_history(HistoryName history) { history_ = history; }
 
     // A frame opened under this later key, so the mesh has moved on to it.
     virtual void hear_key(Instant /*now*/, KeyNumber later) { forget_before(later); }
@@ -24,16 +27,17 @@ public:
     virtual void hear_of_later_key(Instant /*now*/) {}
     // It has a wrap for this node, and came in the clear too.
     virtual void hear_answer(Instant /*now*/, const KeyAnswer& /*answer*/) {}
-    // Whether a node in that view may have its key by an order that this node's history has given up.
-    [[nodiscard]] virtual bool doubts_keys_of(Instant /*now*/, ViewNumber /*view*/) const { return false; }
-    // From a unit of this mesh in another history. It may take this node back to its bundle's key.
-    virtual void hear_call(Instant /*now*/, const HistoryCall& /*call*/) {}
-    [[nodiscard]] virtual bool knows_of_split() const { return false; }
+    // This history's order works under another key, of that number. This node may go back to its bundle's.
+    virtual void hear_of_working_key(Instant /*now*/, KeyNumber /*other*/) {}
     [[nodiscard]] virtual bool order_works() const { return false; }
     // It took its key on a neighbour's word, and has yet to see an order work under it.
     [[nodiscard]] virtual bool has_key_on_trial() const { return false; }
     // The key in use, for that node. Nothing for a revoked one.
     [[nodiscard]] virtual std::optional<KeyWrap> wrap_for(NodeId /*node*/) const { return std::nullopt; }
+    // Nothing unless that wrap is for this node.
+    [[nodiscard]] virtual std::optional<MeshKey> open(KeyNumber /*number*/, const KeyWrap& /*wrap*/) const {
+        return std::nullopt;
+    }
 
 protected:
     void take_keys_of(const NodeConfig& config) {
@@ -46,6 +50,7 @@ protected:
 
 private:
     MeshKeys keys_;
+    HistoryName history_ = 0;
 };
 
 }  // namespace emberline

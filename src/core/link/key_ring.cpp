@@ -20,7 +20,11 @@ FrameCipher& KeyRing::cipher_of(const MeshKeys::value_type& key) {
     if (ciphers_.size() > feed_.keys().size()) {
         ciphers_.clear();
     }
-    return ciphers_.try_emplace(key.second, key.second).first->second;
+    auto cipher = ciphers_.find(key.second);
+    if (cipher == ciphers_.end()) {
+        cipher = ciphers_.try_emplace(key.second, frame_key(key.second, feed_.history())).first;
+    }
+    return cipher->second;
 }
 
 bool KeyRing::open(const Reception& reception, Label& label, Lineage ours, Bytes& body) {
@@ -31,8 +35,7 @@ bool KeyRing::open(const Reception& reception, Label& label, Lineage ours, Bytes
         return false;
     }
     const bool has_whole_tag = !label.origin.badge || label.origin.badge->is_of(ours);
-    if (opening != feed_.keys().begin() && has_whole_tag &&
-        !feed_.doubts_keys_of(reception.started, label.origin.view)) {
+    if (opening != feed_.keys().begin() && has_whole_tag) {
         feed_.hear_key(reception.started, opening->first);
     }
     return true;

@@ -16,10 +16,11 @@ public:
 
     [[nodiscard]] KeyFeed& feed() { return feed_; }
     [[nodiscard]] KeyNumber number() const { return feed_.number(); }
+    [[nodiscard]] HistoryName history() const { return feed_.history(); }
     // The boot and the slot make the nonce, so each call must name a later slot than the last.
     [[nodiscard]] Bytes seal(const Origin& origin, LabelForm form, ByteView body);
-    // As FrameCipher's. A frame that opens under a later key ends the use of those before it, unless
-    // its sender may have that key from a history that was given up, or a strange badge masks its tag.
+    // As FrameCipher's. A frame that opens under a later key ends the use of those before it, unless a
+    // strange badge masks its tag.
     [[nodiscard]] bool open(const Reception& reception, Label& label, Lineage ours, Bytes& body);
 
 private:

@@ -26,6 +26,8 @@ using Records = std::map<std::string, Bytes>;
 struct Recovered {
     Records records;
     bool damaged = false;  // some records were unreadable, and are missing from the above
+    std::vector<std::string>
+        upgraded;  // the keys of those that were rewritten or dropped since, and are to be saved
 };
 
 class LogReader {

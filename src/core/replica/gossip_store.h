@@ -44,9 +44,6 @@ struct NoticeKey {
     auto operator<=>(const NoticeKey&) const = default;
 };
 
-// Its detail is past every view's number, so it outlasts them all.
-inline constexpr NoticeKey split_notice_key{Topic::go_on, no_node, std::uint64_t{~ViewNumber{0}} + 1};
-
 // A rare fact that every node should learn. Of two with one key the greater wins, by version, then body.
 struct Notice {
     NoticeKey key;

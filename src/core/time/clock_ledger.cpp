@@ -48,7 +48,25 @@ bool ClockLedger::is_in_use(const Clock& clock) const {
     return std::ranges::count(sources_, std::optional{clock.name}) > 0;
 }
 
-void ClockLedger::announce(SourceIndex source, const ClockAnnouncement& announcement, Stamp last_command) {
+bool ClockLedger::is_current(const Clock& clock) const {
+    const auto comes_first = [&](const Clock& other) { return is_in_use(other) || other.last > clock.last; };
+    return is_in_use(clock) || std::ranges::none_of(clocks_, comes_first);
+}
+
+// Whether the order's time runs on unbroken if that source stamps by that clock.
+bool ClockLedger::keeps_time(SourceIndex source, ClockName name) const {
+    const Clock* const clock = find(name);
+    return clock != nullptr && is_current(*clock) && name_at(source).value_or(name) == name;
+}
+
+void ClockLedger::announce(SourceIndex source, const ClockAnnouncement& announcement, Stamp last_command,
+                           Stamp stamp) {
+    const auto is_renamed = [&](const ClockLink& link) {
+        return link.lag == 0 && keeps_time(source, link.name);
+    };
+    if (!keeps_time(source, announcement.name) && std::ranges::none_of(announcement.links, is_renamed)) {
+        last_break_ = stamp;
+    }
     leave(source, last_command);
     if (find(announcement.name) == nullptr) {
         std::uint8_t family = 0;
@@ -147,6 +165,7 @@ void ClockLedger::write(BitWriter& out) const {
             out.number(static_cast<std::uint64_t>(find(*name) - clocks_.data()));
         }
     }
+    write_stamp_or_zero(out, last_break_);
 }
 
 void ClockLedger::read(BitReader& in) {
@@ -173,6 +192,7 @@ void ClockLedger::read(BitReader& in) {
             in.fail();
         }
     }
+    last_break_ = in.bits_left() > 0 ? read_stamp_or_zero(in) : 0;  // disk format 5 ends before it
 }
 
 void write_announcement(BitWriter& out, const ClockAnnouncement& announcement) {

@@ -98,7 +98,21 @@ Stamp FolderAge::age_at(Stamp stamp, Stamp lead) const {
     return std::max(earlier, within.value_or(0));
 }
 
+bool FolderAge::began_before(Stamp time, Stamp stamp) const {
+    const auto may_have_made_it = [&](const Span& span) { return span.first <= stamp && stamp <= span.last; };
+    return std::ranges::any_of(spans_, may_have_made_it) &&
+           std::ranges::all_of(spans_, [&](const Span& span) {
+               // A start that was saved before this span is on another clock than its origin.
+               const bool is_on_its_clock = time >= span.first || &span == &spans_.front();
+               return !may_have_made_it(span) ||
+                      (is_on_its_clock && span.origin && time > *span.origin + clock_margin);
+           });
+}
+
 bool FolderAge::may_follow_submission(const Entry& entry, Pace pace) const {
+    if (entry.span && entry.span->start && began_before(*entry.span->start, entry.stamp)) {
+        return false;
+    }
     if (entry.waited_s == waited_unknown && !entry.long_wait_s) {
         return true;  // nobody knows how long it has waited
     }

@@ -51,6 +51,8 @@ private:
     };
 
     [[nodiscard]] Stamp age_at(Stamp stamp, Stamp lead) const;
+    // That time is on the clock that made the stamp.
+    [[nodiscard]] bool began_before(Stamp time, Stamp stamp) const;
     bool note(const Era& era);
     void thin_out(std::span<const Era> eras);
     void read_spans(BitReader& in, Stamp commit_point);

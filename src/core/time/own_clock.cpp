@@ -61,6 +61,7 @@ void OwnClock::coin() {
 // If it has had that name before, its steps since only made up for drift, or for a clock that had stood.
 void OwnClock::adopt(Rank rank) {
     const Stamp mistaken = lag_of(rank.name).value_or(0);
+    uncounted_ += mistaken;
     for (ClockLink& link : former_) {
         link.lag = std::max<Stamp>(link.lag - mistaken, 0);
     }

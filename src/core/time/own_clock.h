@@ -2,6 +2,7 @@
 
 #include <compare>
 #include <optional>
+#include <utility>
 
 #include "core/time/clock_name.h"
 
@@ -30,6 +31,10 @@ public:
     // A neighbour has shown that this is a name of the same clock.
     void adopt(Rank rank);
 
+    // By how much its steps have proved to make up for time that its machine did not count, since the last
+    // call.
+    [[nodiscard]] Stamp take_uncounted() { return std::exchange(uncounted_, 0); }
+
     [[nodiscard]] ClockName name() const { return name_; }
     [[nodiscard]] std::optional<Rank> rank() const;           // nothing while the name is private
     [[nodiscard]] Stamp reading() const { return reading_; }  // the latest
@@ -51,6 +56,7 @@ private:
     std::optional<std::uint64_t> coined_;
     std::optional<Instant> observed_;
     Stamp reading_ = 0;
+    Stamp uncounted_ = 0;
     Duration offset_{};    // of mesh time over the node's own
     Duration expected_{};  // the same, had it only crept
     std::uint64_t steps_ = 0;

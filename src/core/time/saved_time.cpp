@@ -1,5 +1,6 @@
 #include "core/time/saved_time.h"
 
+#include "core/disk/records.h"
 #include "core/replica/order/order.h"
 #include "core/replica/order/view.h"
 
@@ -13,16 +14,15 @@ constexpr const char* time_key = "time";
 Stamp time_at_boot(const Records& records, const Order& order) {
     const Stamp newest =
         std::max({order.watermarks().holding.through, order.membership().start, order.newest_stamp()});
-    const auto record = records.find(time_key);
-    BitReader in{record == records.end() ? ByteView{} : ByteView{record->second}};
-    const auto saved = static_cast<Stamp>(in.number_up_to(ordering::stamp_max));
-    return in.ok() ? std::min(newest, saved) : newest;
+    return std::min(newest, saved_time(records).value_or(newest));
+}
+
+std::optional<Stamp> saved_time(const Records& records) {
+    return number_at(records, time_key, ordering::stamp_max);
 }
 
 void save_time(Stamp mesh_time, WriteQueue& writes) {
-    BitWriter out;
-    out.number(static_cast<std::uint64_t>(mesh_time));
-    writes.put(time_key, std::move(out).take());
+    writes.put(time_key, number_record(static_cast<std::uint64_t>(mesh_time)));
 }
 
 }  // namespace emberline

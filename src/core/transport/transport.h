@@ -14,6 +14,7 @@
 #include "core/replica/order/order_feed.h"
 #include "core/service/receipt/target_receipt.h"
 #include "core/wire/plan_summary.h"
+#include "core/wire/survey.h"
 
 namespace emberline {
 
@@ -29,7 +30,7 @@ public:
 
 // `is_vouched`: its sender is shown to be of this node's history, as ForkWatch::vouches_for() tells.
 [[nodiscard]] inline bool may_take(const Notice& notice, bool is_vouched) {
-    return is_vouched || notice.key.topic == Topic::view || notice.key == split_notice_key;
+    return is_vouched || notice.key.topic == Topic::view;
 }
 
 // What the node above the transport tells its neighbours. It rides on every hello, and the transport does not
@@ -37,7 +38,7 @@ public:
 class HelloFeed {
 public:
     virtual ~HelloFeed() = default;
-    // 50 bytes at most, and 100 more during a census.
+    // 50 bytes at most, and 184 more during a census. A long one goes in a frame of its own.
     [[nodiscard]] virtual Bytes rider(Instant /*now*/, Stamp /*mesh_time*/) { return {}; }
     // Only from a hello that is not from the past, once mesh time has followed it.
     virtual void hear_rider(Instant /*now*/, Stamp /*mesh_time*/, NodeId /*sender*/, BootId /*boot*/,
@@ -54,6 +55,17 @@ public:
     }
 };
 
+// The census of links, which the node above the transport takes.
+class SurveyFeed {
+public:
+    virtual ~SurveyFeed() = default;
+    // This node calls one as soon as the air is free of other censuses, unless another node does so first.
+    virtual void want_survey() = 0;
+    [[nodiscard]] virtual bool is_surveying(Instant now, Stamp mesh_time) const = 0;  // for any caller
+    // The answers to its own call, once.
+    [[nodiscard]] virtual std::vector<SurveyedNode> take_survey() = 0;
+};
+
 // A gateway's ways to consoles over its IP links.
 class GatewayFeed {
 public:
@@ -64,6 +76,7 @@ public:
 };
 
 class ForkWatch;
+class HistoryCaller;
 class PlanningHost;
 class ProxyFetcher;
 
@@ -81,10 +94,12 @@ struct TransportContext {
     ByteView kept{};  // valid only while the transport is being made
     std::function<void(Bytes)> keep = [](const Bytes&) {};
     HelloFeed& hellos = HelloFeed::none();
-    Stamp time_at_boot = 0;            // mesh time starts just past it
-    KeyFeed* keys = nullptr;           // null: only the bundle's
-    GatewayFeed* gateway = nullptr;    // null at a node that has no IP links
-    PlanningHost* planning = nullptr;  // null: this node follows plans, and makes none
+    Stamp time_at_boot = 0;              // mesh time starts just past it
+    KeyFeed* keys = nullptr;             // null: only the bundle's
+    GatewayFeed* gateway = nullptr;      // null at a node that has no IP links
+    PlanningHost* planning = nullptr;    // null: this node follows plans, and makes none
+    HistoryCaller* histories = nullptr;  // null: it meets no other
+    SurveyFeed* surveys = nullptr;       // null: it makes no plans
 };
 
 // Why a frame was sent: for accounts of airtime only.
@@ -110,6 +125,7 @@ struct TransportStatus {
     std::vector<NodeId> shunned;  // neighbours and linked peers with another history
     std::optional<PlanSummary> plan;
     Duration stretch{};  // as OrderFeed::stretch()
+    int width_hops = 0;  // 0 in a field of the usual width
 };
 
 struct AirLoad {
@@ -143,6 +159,7 @@ public:
     [[nodiscard]] virtual TransportStatus status(Instant now) const = 0;
     // Neighbours that few or none of the others hear.
     [[nodiscard]] virtual std::vector<NodeId> necks(Instant /*now*/) const { return {}; }
+    [[nodiscard]] virtual SurveyedNode own_links(Instant /*now*/) const { return {}; }
 
     // Only a gateway's IP links call the rest, and on_change() follows.
     virtual void skip_time(Instant /*now*/, Stamp /*ticks*/) {}
@@ -155,9 +172,6 @@ public:
     virtual void hear_peer(Stamp /*at*/, int /*worst_backlog*/) {}
     // What the node fetches for others, by either carrier. It is valid until the next event.
     [[nodiscard]] virtual ProxyFetcher* errands(Instant /*now*/) { return nullptr; }
-    // A peer in that view is ahead. Whether this node may take its checkpoint.
-    [[nodiscard]] virtual bool hear_lead(Instant /*now*/, ViewNumber /*view*/) { return true; }
-    [[nodiscard]] virtual bool may_give_checkpoint(Instant /*now*/) { return true; }
     [[nodiscard]] virtual AirLoad load(Instant /*now*/) const { return {}; }
     // In frames, by radio or by link.
     [[nodiscard]] virtual std::optional<float> distance_to(NodeId /*console*/) const { return std::nullopt; }

@@ -6,6 +6,7 @@
 #include "core/base/bits.h"
 #include "core/base/formats.h"
 #include "core/port/radio.h"
+#include "core/service/proof/crypto.h"
 
 namespace emberline {
 
@@ -13,11 +14,15 @@ namespace {
 
 constexpr unsigned version_bits = 3;
 constexpr unsigned tiny_version = 7;
-static_assert(wire_format_version < tiny_version);
+// The last that fits the label's first field. From there on, a full label tells the rest of the version.
+constexpr unsigned version_shown_max = tiny_version - 1;
+constexpr unsigned first_version_with_keys = 2;
+constexpr unsigned later_versions_max = 255;
+constexpr unsigned history_bits = 16;
 constexpr unsigned node_hash_bits = 5;
 constexpr unsigned view_low_bits = 4;
 constexpr unsigned slot_bits = std::countr_zero(static_cast<std::uint64_t>(slot_limit));
-constexpr std::size_t label_bytes_max = 32;
+constexpr std::size_t label_bytes_max = 40;
 
 Bytes write_label(const Origin& origin, LabelForm form) {
     BitWriter out;
@@ -26,7 +31,7 @@ Bytes write_label(const Origin& origin, LabelForm form) {
         out.bits(node_hash(origin.node), node_hash_bits);
         return std::move(out).take();
     }
-    out.bits(wire_format_version, version_bits);
+    out.bits(version_shown_max, version_bits);
     out.flag(form == LabelForm::full);
     out.bits(origin.view, view_low_bits);
     out.bits(static_cast<std::uint64_t>(origin.node), node_bits);
@@ -34,7 +39,12 @@ Bytes write_label(const Origin& origin, LabelForm form) {
         out.bits(static_cast<std::uint64_t>(origin.boot), boot_bits);
         out.bits(static_cast<std::uint64_t>(origin.slot), slot_bits);
         out.number(origin.view >> view_low_bits);
-        out.number(origin.key);
+        const bool has_more = wire_format_version > version_shown_max || origin.history != 0;
+        out.number(2 * std::uint64_t{origin.key} + (has_more ? 1 : 0));
+        if (has_more) {
+            out.number(wire_format_version - version_shown_max);
+            out.bits(origin.history, history_bits);
+        }
     }
     return std::move(out).take();
 }
@@ -77,9 +87,18 @@ std::optional<Label> read_label(ByteView frame) {
         label.origin.boot = BootId{in.bits(boot_bits)};
         label.origin.slot = static_cast<Slot>(in.bits(slot_bits));
         label.origin.view |= in.number_up_to(~ViewNumber{0} >> view_low_bits) << view_low_bits;
-        if (label.version == wire_format_version) {
+        if (label.version == version_shown_max) {
+            const std::uint64_t key_and_more = in.number_up_to(2 * std::uint64_t{~KeyNumber{0}} + 1);
+            label.origin.key = key_and_more / 2;
+            if (key_and_more % 2 == 1) {
+                label.version += in.number_up_to(later_versions_max);
+                label.origin.history = in.bits(history_bits);
+            }
+        } else if (label.version >= first_version_with_keys) {
             label.origin.key = in.number_up_to(~KeyNumber{0});
         }
+    } else if (label.version == version_shown_max) {
+        label.version = wire_format_version;
     }
     label.bytes = frame.size() - in.bits_left() / 8;
     return in.ok() && label.origin.node != no_node ? std::optional{label} : std::nullopt;
@@ -93,6 +112,12 @@ ViewNumber expand_view(ViewNumber low_bits, ViewNumber near) {
 
 std::size_t body_bytes_max(const Origin& origin, LabelForm form) {
     return frame_bytes_max - tag_bytes - write_label(origin, form).size();
+}
+
+MeshKey frame_key(const MeshKey& key, HistoryName history) {
+    std::array<std::uint8_t, sizeof history> name{};
+    boost::endian::store_little_u32(name.data(), history);
+    return history == 0 ? key : derive_key<MeshKey>(key, "history", name);
 }
 
 Bytes FrameCipher::seal(const Origin& origin, LabelForm form, ByteView body) {

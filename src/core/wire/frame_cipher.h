@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "core/base/history.h"
 #include "core/base/lineage.h"
 #include "core/port/mesh_keys.h"
 #include "core/wire/cipher.h"
@@ -24,6 +25,7 @@ struct Origin {
     // It ends the body of a frame with a full label. Any other shows it only if it is bound, as a mask on the
     // tag, which takes no room.
     std::optional<Badge> badge;
+    std::uint16_t history = 0;  // its short name, which only a full label shows
 };
 
 // A brief label holds only the node and the view's low bits. A tiny one, for data frames, is one byte: a
@@ -45,6 +47,9 @@ struct Label {
 [[nodiscard]] ViewNumber expand_view(ViewNumber low_bits, ViewNumber near);
 // What is left of a frame for its body.
 [[nodiscard]] std::size_t body_bytes_max(const Origin& origin, LabelForm form);
+
+// Each history has its own, so that nothing of another opens.
+[[nodiscard]] MeshKey frame_key(const MeshKey& key, HistoryName history);
 
 class FrameCipher {
 public:

@@ -1,16 +1,30 @@
 #include "core/wire/key_answer.h"
 
 #include "core/base/formats.h"
+#include "core/base/two_way.h"
 #include "core/service/proof/crypto.h"
 
 namespace emberline {
 
 namespace {
 
+using namespace two_way;
+
 // A brief label that names no node, which no sealed frame has.
 constexpr unsigned label_bits = 24;
 constexpr std::uint64_t label = wire_format_version;
-constexpr unsigned went_on_bits = 32;
+
+void code_answer(auto& io, auto& answer) {
+    check(io, bits(io, label, label_bits) == label);
+    number(io, answer.number);
+    list(io, answer.wraps, {.most = key_answer_wraps_max, .least = 1}, [&](auto& offer) {
+        bits(io, offer.first, node_bits);
+        code_offered_wrap(io, offer.second);
+    });
+    number(io, answer.view);
+    flag(io, answer.order_works);
+    number(io, answer.history);
+}
 
 }  // namespace
 
@@ -19,52 +33,31 @@ OfferedWrap tagged_wrap(const MeshKey& key, const KeyAnswer& answer, NodeId node
     offered.tag = {};
     const auto tag =
         hmac_sha256(derive_key<MeshKey>(key, "key answer"),
-                    write_key_answer({answer.number, {{node, offered}}, answer.view, answer.order_works}));
+                    write_key_answer(
+                        {answer.number, {{node, offered}}, answer.view, answer.order_works, answer.history}));
     std::copy_n(tag.begin(), offered.tag.size(), offered.tag.begin());
     return offered;
 }
 
-void write_offered_wrap(BitWriter& out, const OfferedWrap& offered) {
-    out.bits(static_cast<std::uint64_t>(offered.sitting), sitting_name_bits);
-    out.bits(offered.went_on_at, went_on_bits);
-    out.raw(offered.wrap);
-    out.raw(offered.tag);
+template <typename Io, typename Offered>
+void code_offered_wrap(Io& io, Offered& offered) {
+    bits(io, offered.sitting, sitting_name_bits);
+    raw(io, offered.wrap);
+    raw(io, offered.tag);
 }
-
-OfferedWrap read_offered_wrap(BitReader& in) {
-    OfferedWrap offered{.sitting = static_cast<SittingName>(in.bits(sitting_name_bits))};
-    offered.went_on_at = static_cast<std::uint32_t>(in.bits(went_on_bits));
-    std::ranges::copy(in.raw(offered.wrap.size()), offered.wrap.begin());
-    std::ranges::copy(in.raw(offered.tag.size()), offered.tag.begin());
-    return offered;
-}
+template void code_offered_wrap(BitWriter&, const OfferedWrap&);
+template void code_offered_wrap(BitReader&, OfferedWrap&);
 
 Bytes write_key_answer(const KeyAnswer& answer) {
     BitWriter out;
-    out.bits(label, label_bits);
-    out.number(answer.number);
-    out.number(answer.wraps.size() - 1);
-    for (const auto& [node, wrap] : answer.wraps) {
-        out.bits(static_cast<std::uint64_t>(node), node_bits);
-        write_offered_wrap(out, wrap);
-    }
-    out.number(answer.view);
-    out.flag(answer.order_works);
+    code_answer(out, answer);
     return std::move(out).take();
 }
 
 std::optional<KeyAnswer> read_key_answer(ByteView frame) {
     BitReader in{frame};
-    if (in.bits(label_bits) != label) {
-        return std::nullopt;
-    }
-    KeyAnswer answer{.number = static_cast<KeyNumber>(in.number_up_to(~KeyNumber{0}))};
-    for (std::uint64_t left = in.number_up_to(key_answer_wraps_max - 1) + 1; left > 0; --left) {
-        const auto node = static_cast<NodeId>(in.bits(node_bits));
-        answer.wraps[node] = read_offered_wrap(in);
-    }
-    answer.view = static_cast<ViewNumber>(in.number_up_to(~ViewNumber{0}));
-    answer.order_works = in.flag();
+    KeyAnswer answer;
+    code_answer(in, answer);
     return in.ok() ? std::optional{std::move(answer)} : std::nullopt;
 }
 

@@ -13,7 +13,7 @@ inline constexpr std::chrono::seconds patience_max{3600};
 
 enum class Goal : std::uint8_t {
     queued,
-    accepted,   // and its condition, if it has one, holds
+    accepted,   // and it stands at every target, and its condition, if it has one, holds
     delivered,  // in this console's log, and at every target
     confirmed,  // every target's application reported it done
 };
@@ -23,7 +23,6 @@ enum class GoalReach : std::uint8_t {
     not_yet,
     reached,
     expired,
-    cancelled,
     in_doubt,
     unsent,
     overridden,
@@ -31,10 +30,11 @@ enum class GoalReach : std::uint8_t {
     overtaken,
     revoked
 };
-inline constexpr std::array<std::string_view, 10> reach_names{
-    "timed_out", "reached",    "expired", "cancelled", "in_doubt",
-    "unsent",    "overridden", "failed",  "overtaken", "revoked"};
+inline constexpr std::array<std::string_view, 9> reach_names{
+    "timed_out", "reached", "expired", "in_doubt", "unsent", "overridden", "failed", "overtaken", "revoked"};
 
+// Of those that owe a report.
+[[nodiscard]] std::vector<NodeId> superseded_at(const CommandUpdate& progress);
 // `delivered` is the end of this console's saved log. A zone's other members are waited for after one has
 // failed, until the wait is `out_of_time`.
 [[nodiscard]] GoalReach reach_of(const CommandReport& report, Goal goal, LogIndex delivered,

@@ -7,9 +7,10 @@
 #include "bundle/secrets.h"
 #include "core/base/names.h"
 #include "core/base/require.h"
+#include "core/base/short_text.h"
 #include "core/service/console/command_record.h"
 #include "core/service/console/tagging.h"
-#include "daemon/api/handoff.h"
+#include "daemon/api/command_topic.h"
 #include "daemon/api/log_routes.h"
 #include "daemon/api/query_options.h"
 #include "daemon/api/target_words.h"
@@ -18,12 +19,7 @@ namespace emberline {
 namespace {
 
 constexpr std::uint64_t listed_default = 100;
-// Long enough to read every request that has waited through a stall.
-constexpr std::chrono::milliseconds stall_gathering{50};
-// It passes in steps, so that a starved process too gets the turns to accept a connection and read it.
-constexpr std::chrono::milliseconds gathering_step{10};
-constexpr std::chrono::milliseconds awake_period{100};
-static_assert(2 * awake_period <= stall_min);
+constexpr std::chrono::milliseconds condition_poll_gap{100};
 // A follower further behind has missed commands that the console has forgotten, and is cut off.
 constexpr std::size_t changes_max = commands_known_max;
 
@@ -45,8 +41,8 @@ void refuse_bridge_message(const std::string& body) {
     }
 }
 
-Submission read_submission(const QueryOptions& options, const std::string& body, const Node& node,
-                           Pace pace) {
+Submission read_submission(const QueryOptions& options, const std::string& body, const NodeHost& host) {
+    const Node& node = host.node();
     const RosterLog& roster = node.roster();
     const std::optional<std::string> list = options.text("targets");
     Targets targets;
@@ -55,6 +51,9 @@ Submission read_submission(const QueryOptions& options, const std::string& body,
         targets = list ? parse_targets(*list, roster) : Targets{};
     } catch (const InputError& error) {
         address_fault = error.what();  // the roster may have changed since the first try
+    }
+    if (!list && options.text("topic") == message_topic) {
+        std::ranges::remove_copy(node.consoles(), std::back_inserter(targets.units), host.config().id);
     }
     if (targets.named_units && !node.is_caught_up()) {
         address_fault =
@@ -73,17 +72,9 @@ Submission read_submission(const QueryOptions& options, const std::string& body,
                           .zone = targets.zone,
                           .subject = options.text("subject").value_or(""),
                           .by_name = targets.by_name,
-                          .has_unknown_wait = options.text("waited_s") == "unknown",
                           .named_units = targets.named_units,
                           .listed_zones = targets.listed_zones,
                           .numbered_units = targets.numbered_units};
-    if (!submission.has_unknown_wait) {
-        submission.waited = options.seconds("waited_s", expiry_max).value_or(Duration{});
-    }
-    submission.given_within = options.seconds("given_within_s", expiry_max);
-    submission.claimed_wait = options.seconds("claimed_wait_s", expiry_max).value_or(Duration{});
-    submission.key_date =
-        date_of_key(plain_key(submission.retry_key), {body, list.value_or(""), submission.urgent});
     if (!targets.zone.empty()) {
         submission.zone = parse_filter(list, std::nullopt, roster).zone;  // not yet folded
     }
@@ -95,10 +86,6 @@ Submission read_submission(const QueryOptions& options, const std::string& body,
         submission.quiet_hash = condition->hash;
     }
     submission.names_typed = list && targets.zone.empty() ? hash_of_names(*list) : 0;
-    if (const std::optional<std::string> digits = options.text("passed");
-        digits && !decode_passed(bytes_from_hex(*digits), submission)) {
-        throw InputError("give passed only within a query from /v1/held/commands");
-    }
     if (options.text("subject") == "") {
         throw InputError("the subject is empty; give one, or leave it out");
     }
@@ -108,9 +95,31 @@ Submission read_submission(const QueryOptions& options, const std::string& body,
     if (options.text("expiry_s") == "never") {
         submission.expiry.reset();
     } else {
-        submission.expiry = options.seconds("expiry_s", expiry_max).value_or(pace.real(expiry_default));
+        submission.expiry =
+            options.seconds("expiry_s", expiry_max).value_or(host.pace().real(expiry_default));
     }
     return submission;
+}
+
+// The roster may have changed since an earlier try, and a retry still gets that one's answer.
+void read_topic_of(Submission& submission, const QueryOptions& options, const NodeHost& host) {
+    const RosterLog& roster = host.node().roster();
+    std::optional<std::string> expected = options.text("expect_targets");
+    if (expected && !expected->starts_with("crc32:")) {
+        const std::vector<NodeId> ids = options.nodes("expect_targets");
+        expected = checksum_of({ids.begin(), ids.end()});
+    }
+    if (expected && !submission.zone.empty()) {  // the zone may grow before the command has its index
+        submission.zone_shown_at = roster.complete_at(plain_name(submission.zone));
+    }
+    submission.topic = topic_of(submission, options.text("topic"), roster);
+    try {
+        if (submission.address_fault.empty() && host.config().role == Role::console) {
+            check_targets(submission, submission.topic, expected, roster, !host.config().roster.empty());
+        }
+    } catch (const InputError& error) {
+        submission.address_fault = error.what();
+    }
 }
 
 HttpStatus status_of(Refusal refusal) {
@@ -140,7 +149,6 @@ HttpStatus status_of(GoalReach reach) {
         case GoalReach::not_yet:
             return HttpStatus::timed_out;
         case GoalReach::expired:
-        case GoalReach::cancelled:
             return HttpStatus::gone;
         default:
             return HttpStatus::conflict;
@@ -162,65 +170,13 @@ HttpResponse refusal_of_condition(NodeHost& host, const EntryName& condition) {
                     condition.index, host.delivered()));
 }
 
-// A hand-off speaks for the console whose try counts.
-std::optional<HttpResponse> refusal_of_retried_take(NodeHost& host, const CommandReport& report) {
-    const Submission& given = report.submission;
-    const bool is_take = !given.subject.empty() && given.if_quiet_since &&
-                         std::ranges::equal(given.payload, std::string_view{"take"});
-    const std::optional<Entry> entry =
-        is_take && report.progress.index ? host.unchecked_entry(*report.progress.index) : std::nullopt;
-    if (!entry || entry->console == host.config().id) {
-        return std::nullopt;
-    }
-    const unsigned taker = fmt::underlying(entry->console);
-    return held_response(
-        fmt::format("an earlier try of this take counts for console {}, and not for this one", taker),
-        {taker});
-}
-
 }  // namespace
 
 CommandRoutes::CommandRoutes(NodeHost& host, const Logbook& logbook)
-    : host_(host),
-      logbook_(logbook),
-      stats_(host.pace().real(confirmation_patience)),
-      gathering_timer_(host.loop()),
-      awake_timer_(host.loop()) {
+    : host_(host), logbook_(logbook), stats_(host.config().radio.slowdown) {
     const std::vector<CommandReport> newest_first = host.commands(commands_known_max);
     std::for_each(newest_first.rbegin(), newest_first.rend(),
                   [&](const CommandReport& report) { stats_.recall(report.progress, WallClock::now()); });
-    if (host.config().role == Role::console) {
-        watch_for_stalls();
-    }
-}
-
-// The first request that is read after a stall may be a young one, which shows nothing of it.
-void CommandRoutes::watch_for_stalls() {
-    const WallTime now = WallClock::now();
-    note_stall(now);
-    if (now - std::exchange(awake_at_, now) >= stall_min && arrivals_.empty()) {
-        gathering_until_ = now + stall_gathering;
-    }
-    awake_timer_.expires_after(awake_period);
-    awake_timer_.async_wait([this](auto error) {
-        if (!error) {
-            watch_for_stalls();
-        }
-    });
-}
-
-void CommandRoutes::note_stall(WallTime now) {
-    if (now - awake_at_ >= stall_min) {
-        stall_began_ = awake_at_ < stall_ended_ + stall_min ? stall_began_ : awake_at_;
-        stall_ended_ = now;
-    }
-}
-
-// While this process runs, a request that waits in a pipeline is dated by the pipeline's last bytes.
-WallDuration CommandRoutes::dating_doubt(const HttpRequest& request) {
-    note_stall(WallClock::now());
-    const bool is_in_stall = request.came_by > stall_began_ && request.came_by < stall_ended_ + stall_min;
-    return is_in_stall ? std::min(request.dating_doubt, request.came_by - stall_began_) : WallDuration{};
 }
 
 const CommandTotals& CommandRoutes::totals() {
@@ -259,12 +215,23 @@ CommandRoutes::Waiter CommandRoutes::read_wait(const QueryOptions& options,
 
 void CommandRoutes::submit(const HttpRequest& request, const ExchangePointer& exchange) {
     const QueryOptions options{request,
-                               {"retry_key", "first_try", "require_proof", "expiry_s", "waited_s",
-                                "given_within_s", "urgent", "targets", "passed", "claimed_wait_s", "subject",
-                                "if_quiet_since", "if_quiet_hash", "handoff", "wait", "timeout_s"}};
-    Submission submission = read_submission(options, request.body, host_.node(), host_.pace());
+                               {"retry_key", "first_try", "given", "giver", "require_proof", "expiry_s",
+                                "waited_s", "urgent", "targets", "expect_targets", "topic", "passed",
+                                "subject", "if_quiet_since", "if_quiet_hash", "wait", "timeout_s"}};
+    Submission submission = read_submission(options, request.body, host_);
+    const std::optional<Given> given = dating_.date(submission, options, request);
+    if (!given) {
+        return exchange->reply(
+            error_response(HttpStatus::conflict, "other_clock",
+                           "given has readings of another clock; read this console's again"));
+    }
+    if (const std::optional<std::string> digits = options.text("passed"); !digits) {
+        read_topic_of(submission, options, host_);
+    } else if (!decode_passed(bytes_from_hex(*digits), submission)) {
+        throw InputError("give passed only within a query from /v1/held/commands");
+    }
     Waiter wanted = read_wait(options, exchange);
-    if (wanted.goal == Goal::confirmed && !options.text("targets")) {
+    if (wanted.goal == Goal::confirmed && !options.text("targets") && submission.targets.empty()) {
         throw InputError("only a command with targets can be confirmed");
     }
     wanted.condition = read_condition(options);
@@ -279,39 +246,16 @@ void CommandRoutes::submit(const HttpRequest& request, const ExchangePointer& ex
     if (!waiter) {
         return;
     }
-    arrivals_.emplace(request.came_by, Arrival{waiter, std::move(submission), dating_doubt(request)});
-    if (WallClock::now() - request.came_by >= stall_min || WallClock::now() - awake_at_ >= stall_min) {
-        gathering_until_ = WallClock::now() + stall_gathering;
-    }
-    submit_arrivals();
-}
-
-// After a stall the sockets are read in any order, and "open" must not get its place behind a later "close".
-void CommandRoutes::submit_arrivals() {
-    const bool is_gathering = !arrivals_.empty() && arrivals_.size() < command_waiters_max;
-    if (const WallDuration left = gathering_until_ - WallClock::now();
-        is_gathering && left > WallDuration{}) {
-        const WallDuration step = std::min<WallDuration>(left, gathering_step);
-        gathering_timer_.expires_after(step);
-        gathering_timer_.async_wait([this, rest = left - step](auto error) {
-            if (!error) {
-                gathering_until_ = std::max(gathering_until_, WallClock::now() + rest);
-                submit_arrivals();
-            }
-        });
-        return;
-    }
-    for (auto& next : std::exchange(arrivals_, {})) {
-        host_.soon([this, arrived = next.first, arrival = std::move(next.second)](Node& node, Instant now) {
-            node.keep_commands(awaited_tickets());
-            const SubmitResult result = host_.submit(now, arrival.submission, arrived, arrival.doubt);
-            if (result.refusal) {
-                arrival.waiter->exchange->reply(refusal_response(*result.refusal, result.reason));
-            } else {
-                start_waiting(arrival.waiter, result.command.ticket);
-            }
-        });
-    }
+    const bool is_prompt = given->start >= WallClock::now() - prompt_span_max;
+    host_.soon([=, this, submission = std::move(submission)](Node& node, Instant now) {
+        node.keep_commands(awaited_tickets());
+        const SubmitResult result = host_.submit(now, submission, given.value(), is_prompt);
+        if (result.refusal) {
+            waiter->exchange->reply(refusal_response(*result.refusal, result.reason));
+        } else {
+            start_waiting(waiter, result.command.ticket);
+        }
+    });
 }
 
 std::vector<Ticket> CommandRoutes::awaited_tickets() const {
@@ -352,7 +296,7 @@ void CommandRoutes::end_wait(const std::shared_ptr<Waiter>& waiter) {
     const std::optional<CommandReport> report = host_.command(waiter->ticket.value());
     if (waiter->condition && report && report->awaits_index &&
         report->progress.state == CommandState::saving) {
-        waiter->exchange->after(awake_period, [this, waiter] { end_wait(waiter); });
+        waiter->exchange->after(condition_poll_gap, [this, waiter] { end_wait(waiter); });
     } else {
         answer(*waiter, true);
     }
@@ -371,10 +315,6 @@ bool CommandRoutes::answer(const Waiter& waiter, bool out_of_time) {
     const GoalReach reach = reach_of(*report, waiter.goal, host_.delivered(), out_of_time);
     if (reach == GoalReach::not_yet && !out_of_time) {
         return false;
-    }
-    if (auto refusal = reach == GoalReach::reached ? refusal_of_retried_take(host_, *report) : std::nullopt) {
-        waiter.exchange->reply(std::move(*refusal));
-        return true;
     }
     Document document = document_of(*report);
     if (reach != GoalReach::reached) {

@@ -1,20 +1,18 @@
 #pragma once
 
-#include <boost/asio/steady_timer.hpp>
 #include <deque>
 #include <set>
 
 #include "daemon/api/command_goal.h"
 #include "daemon/api/command_stats.h"
 #include "daemon/api/cursor_check.h"
+#include "daemon/api/dating.h"
 #include "daemon/api/documents.h"
 #include "daemon/api/held_requests.h"
 #include "daemon/host/node_host.h"
 #include "daemon/logbook/logbook.h"
 
 namespace emberline {
-
-class QueryOptions;
 
 // /v1/commands.
 class CommandRoutes {
@@ -37,11 +35,6 @@ private:
         std::optional<EntryName> condition;  // of the command that it submitted
         std::optional<Ticket> ticket;
     };
-    struct Arrival {
-        std::shared_ptr<Waiter> waiter;
-        Submission submission;
-        WallDuration doubt{};  // it may have come this much sooner
-    };
     // It gets each changed command's newest state, so a slow one misses steps and never an outcome.
     struct Follower {
         ExchangePointer exchange;
@@ -52,10 +45,6 @@ private:
     };
 
     [[nodiscard]] Waiter read_wait(const QueryOptions& options, const ExchangePointer& exchange) const;
-    void watch_for_stalls();
-    void note_stall(WallTime now);
-    [[nodiscard]] WallDuration dating_doubt(const HttpRequest& request);
-    void submit_arrivals();
     void end_wait(const std::shared_ptr<Waiter>& waiter);
     [[nodiscard]] std::vector<Ticket> awaited_tickets() const;
     void start_waiting(const std::shared_ptr<Waiter>& waiter, Ticket ticket);
@@ -66,13 +55,7 @@ private:
     NodeHost& host_;
     const Logbook& logbook_;
     CommandStats stats_;
-    std::multimap<WallTime, Arrival> arrivals_;  // not yet submitted
-    WallTime gathering_until_;
-    boost::asio::steady_timer gathering_timer_;
-    WallTime awake_at_ = WallClock::now();  // when this process was last seen to run
-    WallTime stall_began_;                  // of the last one, or of the last few with no rest between them
-    WallTime stall_ended_;
-    boost::asio::steady_timer awake_timer_;
+    Dating dating_;
     HeldRequests<Waiter> waiters_{command_waiters_max};
     HeldRequests<Follower> followers_{command_followers_max};
 };

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "daemon/api/command_goal.h"
+
 namespace emberline {
 namespace {
 
@@ -14,8 +16,8 @@ bool becomes(bool& seen, bool holds) {
 
 void LatencyHistogram::add(WallDuration latency) {
     const double seconds = std::chrono::duration<double>{latency}.count();
-    for (std::size_t bound = 0; bound < bounds_s.size(); ++bound) {
-        within.at(bound) += seconds <= bounds_s.at(bound) ? 1 : 0;
+    for (std::size_t bound = 0; bound < within.size(); ++bound) {
+        within.at(bound) += seconds <= bound_s(bound) ? 1 : 0;
     }
     ++count;
     sum_s += seconds;
@@ -56,7 +58,8 @@ void CommandStats::advance(Seen& seen, const CommandUpdate& progress, WallTime n
         return receipt.state == ReceiptState::failed || receipt.state == ReceiptState::disputed;
     });
     totals.failed += becomes(seen.failed, has_failed) ? 1 : 0;
-    totals.overridden += becomes(seen.overridden, progress.verdict == Verdict::overridden) ? 1 : 0;
+    const bool has_lost = progress.verdict == Verdict::overridden || !superseded_at(progress).empty();
+    totals.overridden += becomes(seen.overridden, has_lost) ? 1 : 0;
     seen.awaiting_since =
         awaits_report(progress) ? std::optional{seen.awaiting_since.value_or(now)} : std::nullopt;
 }

@@ -13,11 +13,13 @@ namespace emberline {
 inline constexpr std::chrono::seconds confirmation_patience{90};
 
 struct LatencyHistogram {
-    static constexpr std::array bounds_s{0.5, 1.0, 2.0, 3.0, 5.0, 10.0, 30.0, 60.0, 300.0};
-    std::array<std::uint64_t, bounds_s.size()> within{};  // each bound, and so all that follow it
+    static constexpr std::array full_speed_bounds_s{0.5, 1.0, 2.0, 3.0, 5.0, 10.0, 30.0, 60.0, 300.0};
+    int slowdown = 1;
+    std::array<std::uint64_t, full_speed_bounds_s.size()> within{};  // each bound, and so all that follow it
     std::uint64_t count = 0;
     double sum_s = 0;
 
+    [[nodiscard]] double bound_s(std::size_t bound) const { return full_speed_bounds_s.at(bound) * slowdown; }
     void add(WallDuration latency);
 };
 
@@ -40,7 +42,9 @@ struct CommandTotals {
 // Counts and times a console's commands from their updates.
 class CommandStats {
 public:
-    explicit CommandStats(WallDuration patience = confirmation_patience) : patience_(patience) {}
+    explicit CommandStats(int slowdown = 1)
+        : patience_(confirmation_patience * slowdown),
+          totals_{.to_accept = {slowdown}, .to_confirm = {slowdown}} {}
 
     // An earlier boot's command. What it has reached already is not counted again.
     void recall(const CommandUpdate& progress, WallTime now);

@@ -25,8 +25,11 @@ using Document = nlohmann::ordered_json;
 [[nodiscard]] Document entry_document(MeshId mesh, const Entry& entry, const Freshness& freshness);
 [[nodiscard]] Document command_document(const NodeConfig& console, const CommandReport& report,
                                         const RosterLog& roster);
+// Those of a unit of that kind.
+void add_topics(Document& document, const std::string& kind);
 [[nodiscard]] Document dictionary_document(const Dictionary& dictionary);
 [[nodiscard]] Document orders_in_force_document(const OrdersInForce& in_force);
+[[nodiscard]] Document draft_document(const History& draft);
 [[nodiscard]] Document status_document(const NodeConfig& config, const NodeStatus& status, Instant now);
 
 // Throws InputError unless it is a command's bytes.

@@ -101,13 +101,17 @@ void EventRoutes::read(const HttpRequest& request, const ExchangePointer& exchan
         events.resize(std::min(events.size(), events_at_once_max));
         std::string lines;
         for (const HeardEvent& event : events) {
+            const std::string name = node.roster().name_at(event.unit, end_of_log);
+            const std::string former =
+                node.roster().name_at(event.unit, event.raised_before.value_or(end_of_log));
             lines += to_line({{"id", hex_name(event.id)},
                               {"cursor", hex_name(event.cursor)},
                               {"node", event.unit},
-                              {"name", text_or_null(node.roster().name_at(
-                                           event.unit, event.heard_before.value_or(end_of_log)))},
+                              {"name", text_or_null(name)},
+                              {"former_name", text_or_null(former == name ? "" : former)},
                               {"text", printable(event.text)},
                               {"saved", event.is_saved},
+                              {"before_incident", event.is_past},
                               {"age_min_s", pace.real(event.age) / std::chrono::seconds{1}}});
         }
         exchange->reply({.content_type = json_lines_type, .body = std::move(lines)});

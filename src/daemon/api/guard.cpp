@@ -76,7 +76,8 @@ std::optional<HttpResponse> check_token(const HttpRequest& request, const ApiTok
     if (!is_given(tokens.read_only)) {
         return error_response(HttpStatus::unauthorized, "wrong_token", "that is not this node's token");
     }
-    if (request.method != "GET") {
+    // Like a reading of the units, that asks the mesh and changes nothing.
+    if (request.method != "GET" && request.path != "/v1/renew-evidence") {
         return error_response(HttpStatus::forbidden, "read_only",
                               "this token only reads; that needs the api-token");
     }

@@ -1,17 +1,12 @@
 #include "daemon/api/link_routes.h"
 
-#include <fmt/format.h>
-
 #include <nlohmann/json.hpp>
 
-#include "core/base/require.h"
 #include "daemon/api/documents.h"
 #include "daemon/api/query_options.h"
 
 namespace emberline {
 namespace {
-
-constexpr std::size_t surveyed_units_max = 800;  // more could not answer within a census's ten minutes
 
 Document links_document(const LinkSurvey& survey) {
     Document document;
@@ -34,15 +29,22 @@ void answer_links(NodeHost& host, const HttpRequest& request, const ExchangePoin
         return;
     }
     const bool asks = request.method == "POST";
-    if (asks && host.node().roster().units().size() > surveyed_units_max) {
-        throw InputError(
-            fmt::format("the links of over {} units take too long to gather", surveyed_units_max));
-    }
     host.soon([exchange, asks](Node& node, Instant now) {
         if (asks) {
             node.want_links(now);
         }
         exchange->reply({.body = to_line(links_document(node.links(now)))});
+    });
+}
+
+void answer_roll_call(NodeHost& host, const HttpRequest& request, const ExchangePointer& exchange) {
+    const QueryOptions none{request, {}};
+    host.soon([exchange, asks = request.method == "POST"](Node& node, Instant now) {
+        if (asks) {
+            node.call_roll(now);
+        }
+        const std::optional<std::vector<NodeId>> roll = node.roll();
+        exchange->reply({.body = to_line({{"answered", roll ? Document(*roll) : Document{}}})});
     });
 }
 

@@ -1,6 +1,7 @@
 #include "daemon/api/log_line.h"
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "core/base/names.h"
 #include "core/base/require.h"
@@ -49,6 +50,7 @@ void read_address(const nlohmann::json& document, Entry& entry) {
     read_if_given(document, "subject", subject);
     if (zone) {
         entry.zone = ZoneAddress{*zone, document.at("zone_size"), document.at("zone_except")};
+        read_if_given(document, "zone_shown_at", entry.zone->shown_at);
     }
     entry.subject = subject.value_or("");
     entry.quiet_zones = document.value("quiet_zones", std::vector<NameCode>{});
@@ -59,6 +61,37 @@ void read_address(const nlohmann::json& document, Entry& entry) {
     }
     entry.roster_number = document.value("roster_number", AdminNumber{0});
     entry.overtaken = document.value("overtaken", std::vector<RetryTag>{});
+}
+
+// The topic that a line gives an entry with no span is only what its words suggest.
+void read_giving(const nlohmann::json& document, Entry& entry) {
+    if (const nlohmann::json span = document.value("span", nlohmann::json{}); !span.is_null()) {
+        read_if_given(span, "start", entry.span.emplace(Span{.end = span.at("end")}).start);
+        for (const nlohmann::json& other : span.value("on_clocks", nlohmann::json::array())) {
+            entry.span->on_clocks.push_back({.clock = other.at("clock"), .end = other.at("end")});
+            read_if_given(other, "start", entry.span->on_clocks.back().start);
+        }
+        entry.topic = document.at("topic").is_null() ? "" : document.at("topic");
+        entry.urgent = document.at("urgent");
+    }
+    if (const nlohmann::json giver = document.value("giver", nlohmann::json{}); !giver.is_null()) {
+        entry.giver = Giver{giver.at("name"), giver.at("count"), giver.at("token")};
+    }
+}
+
+// A zone's members are no part of its entry.
+void read_superseding(const nlohmann::json& document, Entry& entry) {
+    std::optional<std::set<NodeId>> units;
+    read_if_given(document, "superseded_at", units);
+    if (units) {
+        entry.superseded_at.assign(units->begin(), units->end());
+    }
+    if (!entry.zone && !entry.superseded_at.empty()) {
+        units.value().insert(entry.targets.begin(), entry.targets.end());
+        entry.targets.assign(units.value().begin(), units.value().end());
+    }
+    entry.superseded_by = document.value("superseded_by", std::vector<LogIndex>{});
+    entry.may_be_superseded = document.value("may_be_superseded", false);
 }
 
 std::optional<Duration> duration_in(const nlohmann::json& document, const char* key) {
@@ -99,6 +132,8 @@ LogLine parse_log_line(std::string_view line) {
                        .freshness = freshness_in(document)};
         read_payload(document, parsed.entry);
         read_address(document, parsed.entry);
+        read_giving(document, parsed.entry);
+        read_superseding(document, parsed.entry);
         read_if_given(document, "if_quiet_since", parsed.entry.if_quiet_since);
         read_if_given(document, "expires_after_s", parsed.entry.expires_after_s);
         read_if_given(document, "long_wait_s", parsed.entry.long_wait_s);

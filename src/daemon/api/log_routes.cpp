@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "core/base/names.h"
 #include "core/base/require.h"
@@ -11,6 +12,7 @@
 #include "core/service/receipt/own_commands.h"
 #include "daemon/api/documents.h"
 #include "daemon/api/target_words.h"
+#include "daemon/words/instruction.h"
 #include "table/text.h"
 
 namespace emberline {
@@ -36,8 +38,8 @@ HttpResponse report_not_saved() {
 }
 
 // What the client has read, and the first index that it wants.
-std::pair<EntryName, std::optional<LogIndex>> read_start(const QueryOptions& options) {
-    const std::optional<std::string> after = options.text("after");
+std::pair<EntryName, std::optional<LogIndex>> read_start(const QueryOptions& options,
+                                                         const std::optional<std::string>& after) {
     const std::optional<std::string> from = options.text("from");
     if (after && from) {
         throw InputError("give either after or from");
@@ -77,6 +79,20 @@ std::optional<LogIndex> newest_off_roster(const RosterLog& roster, const NodeCon
     return unknown_through > 0 ? std::optional{unknown_through} : std::nullopt;
 }
 
+// By their ids, as they were at its index.
+Document names_in(const Entry& entry, const RosterLog& roster) {
+    Document names = Document::object();
+    for (const std::vector<NodeId>& units :
+         {{entry.console}, entry.zone ? entry.zone->except : entry.targets, entry.superseded_at}) {
+        for (const NodeId unit : units) {
+            if (const std::string name = roster.name_at(unit, entry.index); !name.empty()) {
+                names[std::to_string(fmt::underlying(unit))] = name;
+            }
+        }
+    }
+    return names;
+}
+
 HttpResponse cannot_judge(LogIndex index) {
     return error_response(
         HttpStatus::unavailable, "catching_up",
@@ -94,6 +110,16 @@ std::optional<HttpResponse> refusal_until_caught_up(const Node& node, const Quer
         "this node has not caught up since it started, so it may know too little; ask again shortly");
 }
 
+LogRoutes::LogRoutes(NodeHost& host, const Logbook& logbook, OwnTopics& own)
+    : host_(host), logbook_(logbook), own_(own) {
+    own_.set_follower_test([this] {
+        return std::ranges::any_of(readers_, [](const ReaderPointer& reader) {
+            return reader->inbox && reader->serves.empty() && reader->follows &&
+                   !reader->exchange->may_have_left();
+        });
+    });
+}
+
 void LogRoutes::read(const HttpRequest& request, const ExchangePointer& exchange) {
     const QueryOptions options{request,
                                {"after", "from", "after_hash", "mesh", "limit", "follow", "stale", "record",
@@ -105,8 +131,15 @@ void LogRoutes::read(const HttpRequest& request, const ExchangePointer& exchange
 }
 
 void LogRoutes::read_inbox(const HttpRequest& request, const ExchangePointer& exchange) {
-    begin({.exchange = exchange, .is_inbox = true, .filter = {.unit = host_.config().id}},
-          QueryOptions{request, {"after", "follow", "stale"}});
+    const QueryOptions options{request, {"after", "follow", "stale", "serves"}};
+    const std::optional<std::string> served = options.text("serves");
+    const std::string topic = served ? read_topic(*served) : "";
+    own_.attend(topic);
+    begin({.exchange = exchange,
+           .inbox = InboxPlace{options.text("after").value_or("")},
+           .serves = topic,
+           .filter = {.unit = host_.config().id}},
+          options);
 }
 
 void LogRoutes::begin(Reader wanted, const QueryOptions& options) {
@@ -114,16 +147,21 @@ void LogRoutes::begin(Reader wanted, const QueryOptions& options) {
     const std::optional<std::uint64_t> tail = options.whole_number("tail", 0);
     const bool follows = wanted.follows = options.flag("follow");
     wanted.last = follows ? no_limit : host_.delivered();
-    if (wanted.is_inbox) {  // it does not show such an entry, so its reader could not go back for that
-        wanted.hold = service::Hold::until_proven;
-    } else if (options.flag("stale")) {
-        wanted.hold = service::Hold::never;
-    }
+    wanted.incident_began_at = host_.node().incident_began_at();
+    wanted.may_wait = !wanted.inbox && !options.flag("stale");
     wanted.entries_left = options.whole_number("limit", 1).value_or(no_limit);
-    std::tie(wanted.start, wanted.next) = read_start(options);
+    const std::optional<std::string> after = options.text("after");
+    std::tie(wanted.start, wanted.next) =
+        read_start(options, after && wanted.inbox ? wanted.inbox->place() : after);
+    if (wanted.inbox && wanted.inbox->owed().upper_bound(wanted.start.index) != wanted.inbox->owed().end()) {
+        throw InputError("after is no cursor that an inbox has given");
+    }
     if (auto refusal = refusal_of_name(host_, wanted.start)) {
         exchange->reply(std::move(*refusal));
         return;
+    }
+    if (wanted.inbox && wanted.incident_began_at >= host_.node().first_index()) {
+        wanted.next = std::max(wanted.next.value_or(1), wanted.incident_began_at + 1);
     }
     // Entries are final, so only an answer that ends with the log can be wrong.
     const bool is_all_here = wanted.filter.is_empty() && !tail && wanted.next &&
@@ -147,7 +185,7 @@ void LogRoutes::choose_start(Reader& reader, std::optional<std::uint64_t> tail) 
     const LogIndex last = host_.delivered();
     if (!reader.filter.is_empty() && first >= host_.node().first_index() && first <= last) {
         reader.search.emplace(reader.filter, first, last, tail.value_or(no_limit));
-        reader.searched_through = last;
+        reader.search->stop_at_oldest(tail || reader.entries_left == no_limit ? 0 : reader.entries_left);
         reader.next = first;
     } else if (tail) {
         reader.next = std::max(first, last + 1 - std::min(*tail, last));
@@ -169,7 +207,7 @@ bool LogRoutes::skip_to_match(Reader& reader) {
         if (!found.empty() && found.back() < reader.next) {
             found.pop_back();
         }
-        reader.next = found.empty() ? reader.searched_through + 1 : found.back();
+        reader.next = found.empty() ? reader.search->last() + 1 : found.back();
         if (found.empty()) {
             reader.search.reset();
         }
@@ -212,7 +250,8 @@ void LogRoutes::report(const HttpRequest& request, const std::string& entry, Out
         reporter->taken = node.report_outcome(now, reporter->index, reporter->outcome, reporter->reason);
         if (reporter->taken) {
             if (state && reporter->taken->standing == reporter->outcome) {
-                set_state_(*state);  // before it is saved, so the receipt carries it
+                own_.post("", *state);  // before it is saved, so the receipt carries it
+                reporter->taken->write = std::max(reporter->taken->write, own_.save(node));
             }
             answer_once_saved(*reporter);
         } else if (reporter->index >= node.first_index() && reporter->index <= host_.delivered() &&
@@ -253,7 +292,7 @@ void LogRoutes::on_log_changed(Instant now) {
     }
     for (const ReaderPointer& reader : readers_) {
         reader->has_news = true;
-        if (!reader->busy && is_behind(*reader)) {
+        if (!reader->busy && (is_behind(*reader) || (reader->inbox && !reader->inbox->owed().empty()))) {
             advance(reader, now);
         }
     }
@@ -297,6 +336,9 @@ void LogRoutes::send_part(const ReaderPointer& reader, Instant now) {
     }
     reader->begun = true;
     reader->busy = true;
+    if (reader->inbox) {
+        std::ranges::move(take_owed(*reader, now), std::inserter(entries, entries.begin()));
+    }
     host_.checker().check(std::move(entries), [this, reader, stuck, now](std::vector<Entry> checked) {
         with_clock(reader, now, [this, reader, stuck, checked = std::move(checked)](Instant later) {
             stream_part(reader, lines_of(*reader, checked, later), stuck, later);
@@ -353,17 +395,11 @@ std::vector<service::Delivery> LogRoutes::take_entries(Reader& reader, Instant n
                         reader.next && is_behind(reader);
          ++reads) {
         service::Reading reading =
-            host_.read(now, *reader.next, {.filter = reader.filter, .hold = reader.hold});
+            host_.read(now, *reader.next, {.filter = reader.filter, .may_wait = reader.may_wait});
         if (auto* const delivery = std::get_if<service::Delivery>(&reading)) {
             bytes += line_bytes_min + 2 * delivery->entry.payload.size();
             entries.push_back(std::move(*delivery));
             --reader.entries_left;
-        } else if (const auto* const why = std::get_if<service::NotYet>(&reading);
-                   why != nullptr && *why == service::NotYet::awaits_proof && reader.is_inbox &&
-                   !reader.follows) {
-            reader.held_at = std::exchange(reader.next, reader.last + 1);
-            reader.search.reset();
-            break;
         } else if (const auto* const filtered = std::get_if<service::Filtered>(&reading);
                    filtered == nullptr || *filtered == service::Filtered::cannot_tell) {
             reader.stuck = true;
@@ -375,29 +411,59 @@ std::vector<service::Delivery> LogRoutes::take_entries(Reader& reader, Instant n
     return entries;
 }
 
+std::vector<service::Delivery> LogRoutes::take_owed(Reader& reader, Instant now) {
+    InboxPlace& inbox = reader.inbox.value();
+    inbox.forget_through(std::max(host_.node().incident_began_at(), host_.node().first_index() - 1));
+    std::vector<service::Delivery> entries;
+    for (const LogIndex index : inbox.owed() | std::views::keys) {
+        service::Reading reading =
+            host_.read(now, index, {.filter = reader.filter, .may_wait = reader.may_wait});
+        if (auto* const delivery = std::get_if<service::Delivery>(&reading)) {
+            entries.push_back(std::move(*delivery));
+        }
+    }
+    return entries;
+}
+
+bool LogRoutes::is_for_inbox(Reader& reader, const Entry& entry) const {
+    InboxPlace& inbox = reader.inbox.value();
+    inbox.reach(entry.index, cursor_text({host_.config().mesh, entry.index, entry.hash}));
+    if (is_superseded_at(entry, host_.config().id)) {
+        return false;
+    }
+    if (entry.verdict == Verdict::applies && entry.authenticated) {
+        inbox.note_given(entry.index, instruction_of(entry).topic);
+        return true;
+    }
+    if (entry.verdict == Verdict::applies || entry.verdict == Verdict::unproven ||
+        entry.verdict == Verdict::unknown) {
+        reader.newest_unjudged = entry.index;
+        inbox.owe(entry.index, code_of(instruction_of(entry).topic));
+    }
+    return false;
+}
+
 std::string LogRoutes::lines_of(Reader& reader, const std::vector<Entry>& entries, Instant now) const {
     std::string lines;
     for (const Entry& entry : entries) {
-        if (reader.is_inbox && (entry.verdict != Verdict::applies || !entry.authenticated)) {
-            if (entry.verdict == Verdict::applies || entry.verdict == Verdict::unproven ||
-                entry.verdict == Verdict::unknown) {
-                reader.newest_unjudged = entry.index;
-            }
+        if (reader.inbox && !is_for_inbox(reader, entry)) {
             continue;
         }
         // It has aged while its proof was checked.
         Document document = entry_document(host_.config().mesh, entry, host_.freshness(now, entry));
+        if (reader.inbox) {
+            document["cursor"] = reader.inbox->cursor_for(document.at("cursor"));
+        }
         if (const NodeId self = host_.config().id; std::ranges::count(entry.targets, self) > 0) {
             document["own_name"] = text_or_null(host_.node().roster().name_at(self, entry.index));
-            const OwnCommands& own = host_.node().own_commands();
-            document["came_in_time"] = own.knows(OwnCommands::Fact::came_in_time, entry.index);
-            document["failed_before"] = own.knows(OwnCommands::Fact::failed_before, entry.index);
+            document["came_in_time"] = host_.node().own_commands().came_in_time(entry.index);
         }
         if (const std::optional<Outcome> outcome = host_.node().reported_outcome(entry.index)) {
             document["reported"] = word_for(*outcome);
         }
         if (reader.with_record) {
             add_record(document, logbook_.record_of(entry));
+            document["names"] = names_in(entry, host_.node().roster());
         }
         lines += to_line(document);
     }
@@ -406,27 +472,29 @@ std::string LogRoutes::lines_of(Reader& reader, const std::vector<Entry>& entrie
 
 // An inbox ends with a line of its own, so that a cut shows, and its reader gets past what was not for it.
 void LogRoutes::finish(const ReaderPointer& reader, Instant now) {
-    if (!reader->is_inbox) {
+    if (!reader->inbox) {
         reader->exchange->end_stream();
         return;
     }
-    const std::optional<Cursor> cursor = host_.cursor_at(
-        std::max(reader->held_at ? *reader->held_at - 1 : reader->last, host_.node().first_index() - 1));
+    const std::optional<Cursor> cursor =
+        host_.cursor_at(std::max(reader->last, host_.node().first_index() - 1));
     if (!cursor) {
         reader->exchange->abort();
         return;
     }
+    reader->inbox->reach(0, cursor_text(*cursor));
     const Document end{
         {"end", true},
-        {"cursor", cursor_text(*cursor)},
+        {"cursor", reader->inbox->cursor_for(cursor_text(*cursor))},
         {"run", run_},
+        {"incident_began_at", reader->incident_began_at},
         {"clock_s",
          std::chrono::duration<double>{Pace{host_.config().radio}.real(now.time_since_epoch())}.count()},
         {"newest_live", index_or_null(newest_live(now, reader->last))},
         {"newest_off_roster",
          index_or_null(newest_off_roster(host_.node().roster(), host_.config(), reader->last))},
-        {"newest_skipped", index_or_null(host_.node().own_commands().newest_skipped())},
-        {"newest_unjudged", index_or_null(std::max(reader->newest_unjudged, reader->held_at))}};
+        {"newest_skipped", index_or_null(host_.node().own_commands().newest_skipped(reader->serves))},
+        {"newest_unjudged", index_or_null(reader->newest_unjudged)}};
     reader->exchange->stream(to_line(end), [reader] { reader->exchange->end_stream(); });
 }
 

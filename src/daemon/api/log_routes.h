@@ -2,6 +2,8 @@
 
 #include "daemon/api/cursor_check.h"
 #include "daemon/api/held_requests.h"
+#include "daemon/api/inbox_place.h"
+#include "daemon/host/own_topics.h"
 #include "daemon/logbook/logbook.h"
 
 namespace emberline {
@@ -13,10 +15,7 @@ namespace emberline {
 // /v1/log and /v1/inbox. A reader is only a cursor into the saved log, so it cannot hold the node up.
 class LogRoutes {
 public:
-    using StateSetter = std::function<void(const std::string&)>;
-
-    LogRoutes(NodeHost& host, const Logbook& logbook, StateSetter set_state)
-        : host_(host), logbook_(logbook), set_state_(std::move(set_state)) {}
+    LogRoutes(NodeHost& host, const Logbook& logbook, OwnTopics& own);
 
     void read(const HttpRequest& request, const ExchangePointer& exchange);
     void read_inbox(const HttpRequest& request, const ExchangePointer& exchange);
@@ -32,10 +31,11 @@ private:
         LogIndex last = 0;
         std::uint64_t entries_left = 0;
         bool follows = false;
-        bool is_inbox = false;
-        service::Hold hold = service::Hold::after_a_swap;
-        std::optional<LogIndex> held_at;  // an inbox has ended before this entry, which awaits its proof
+        std::optional<InboxPlace> inbox;
+        std::string serves;                       // the one topic that it carries out; empty for all
+        bool may_wait = false;                    // as in Interest
         std::optional<LogIndex> newest_unjudged;  // of those that an inbox has left out
+        LogIndex incident_began_at = 0;           // when the reading began
         bool with_record = false;
         bool begun = false;
         bool has_waited = false;
@@ -44,7 +44,6 @@ private:
         // What the log had when a filtered reading began is searched. Later entries are read one by one.
         EntryFilter filter;
         std::optional<EntrySearch> search;
-        LogIndex searched_through = 0;
         bool stuck = false;      // at an entry that it cannot read
         bool is_unsure = false;  // since the filter doubts it, or one that is to come
         bool has_news = false;   // the log has changed since it last tried
@@ -72,6 +71,8 @@ private:
     // Runs `task` with the reader's last reading of the clock, or with a new one if that is stale.
     void with_clock(const ReaderPointer& reader, Instant last_read, std::function<void(Instant)> task);
     [[nodiscard]] std::vector<service::Delivery> take_entries(Reader& reader, Instant now);
+    [[nodiscard]] std::vector<service::Delivery> take_owed(Reader& reader, Instant now);
+    [[nodiscard]] bool is_for_inbox(Reader& reader, const Entry& entry) const;
     [[nodiscard]] std::string lines_of(Reader& reader, const std::vector<Entry>& entries, Instant now) const;
     void finish(const ReaderPointer& reader, Instant now);
     [[nodiscard]] std::optional<LogIndex> newest_live(Instant now, LogIndex last) const;
@@ -80,7 +81,7 @@ private:
 
     NodeHost& host_;
     const Logbook& logbook_;
-    StateSetter set_state_;
+    OwnTopics& own_;
     // A reader that got no answer for a while can tell by this whether the node restarted, or only stood
     // still.
     std::string run_ = std::to_string(WallClock::now().time_since_epoch().count());

@@ -8,8 +8,8 @@ namespace {
 std::string histogram_text(std::string_view name, const LatencyHistogram& histogram, std::string_view help) {
     std::string text = fmt::format("# HELP emberline_{0} {1}\n# TYPE emberline_{0} histogram\n", name, help);
     for (std::size_t bound = 0; bound < histogram.within.size(); ++bound) {
-        text += fmt::format("emberline_{}_bucket{{le=\"{}\"}} {}\n", name,
-                            LatencyHistogram::bounds_s.at(bound), histogram.within.at(bound));
+        text += fmt::format("emberline_{}_bucket{{le=\"{}\"}} {}\n", name, histogram.bound_s(bound),
+                            histogram.within.at(bound));
     }
     return text +
            fmt::format(
@@ -45,6 +45,7 @@ std::string metrics_text(const NodeStatus& status, const HostCounters& counters,
     const std::chrono::duration<double> paused_for = status.pause ? status.pause->lasted : Duration{};
 
     add("uptime_seconds", uptime.count(), "How long ago the counters started from 0.");
+    add("slowdown", commands.to_accept.slowdown, "How many times slower than full speed the mesh runs.");
     add("delivered_index", status.delivered, "The last index that applications can read.");
     add("first_index", status.first_index, "The first index in this node's log.");
     add("entries_missing", status.entries_missing, "Entries still to refill.");
@@ -82,7 +83,8 @@ std::string metrics_text(const NodeStatus& status, const HostCounters& counters,
     add("commands_submitted_total", commands.submitted, "Commands that this console has saved.");
     add("commands_confirmed_total", commands.confirmed, "Commands that every target reported done.");
     add("commands_failed_total", commands.failed, "Commands with a failed or disputed receipt.");
-    add("commands_overridden_total", commands.overridden, "Commands whose condition did not hold.");
+    add("commands_overridden_total", commands.overridden,
+        "Commands that were overridden, or superseded at a target.");
     add("commands_unconfirmed_total", commands.unconfirmed,
         "Commands that a target was slow to report on, or never did.");
     add("awaiting_commands", commands.awaiting, "Accepted commands that lack a target's report.");
@@ -106,6 +108,24 @@ std::string metrics_text(const NodeStatus& status, const HostCounters& counters,
     for (std::size_t purpose = 0; purpose < purpose_names.size(); ++purpose) {
         text += fmt::format("emberline_frames_sent_total{{purpose=\"{}\"}} {}\n", purpose_names.at(purpose),
                             counters.frames_sent.at(purpose));
+    }
+    return text;
+}
+
+std::string unit_metrics_text(const OwnTopics& own, const std::map<Condition, std::size_t>& units) {
+    const auto gauge = [](std::string_view name, std::string_view help) {
+        return fmt::format("# HELP emberline_{0} {1}\n# TYPE emberline_{0} gauge\n", name, help);
+    };
+    std::string text = gauge("topics_not_ready", "This unit's topics that no program serves.");
+    text += fmt::format("emberline_topics_not_ready {}\n",
+                        std::ranges::count(own.reports(), false, &TopicReport::is_ready));
+    text += gauge("topics_astray", "This unit's topics whose position is not the wanted one.");
+    text += fmt::format("emberline_topics_astray {}\n", own.astray());
+    text += gauge("units", "Units in this condition, while somebody reads this console's table of units.");
+    for (std::size_t place = 0; place < condition_names.size(); ++place) {
+        const auto count = units.find(static_cast<Condition>(place));
+        text += fmt::format("emberline_units{{condition=\"{}\"}} {}\n", condition_names.at(place),
+                            count == units.end() ? 0 : count->second);
     }
     return text;
 }

@@ -143,7 +143,8 @@ std::string describe_receipts(const CommandUpdate& progress, const Directory& di
     if (receipts.size() == 1) {
         const auto [target, state, stands_by] = receipts.front();
         return with_reason(
-            fmt::format("{}: {}{}", directory.name_of(target), name_of(state, receipt_state_names),
+            fmt::format("{}: {}{}", directory.name_of(target),
+                        state == cancelled ? "superseded" : name_of(state, receipt_state_names),
                         state == disputed ? ", since two units have that id" : ""),
             progress, target);
     }
@@ -152,7 +153,8 @@ std::string describe_receipts(const CommandUpdate& progress, const Directory& di
     for (const auto& [state, lead] : {std::pair{failed, "failed at"},
                                       {disputed, "disputed, since two units have one id, at"},
                                       {delivered, "delivered to"},
-                                      {unknown, "no word from"}}) {
+                                      {unknown, "no word from"},
+                                      {cancelled, "superseded at"}}) {
         const auto has_it = [wanted = state](const Receipt& one) {
             return one.state == wanted && !one.stands_by;
         };

@@ -21,8 +21,7 @@ struct Targets {
 [[nodiscard]] EntryFilter parse_filter(const std::optional<std::string>& target,
                                        const std::optional<std::string>& subject, const RosterLog& roster);
 
-// "gate-7: done", or "18 of 20 done; no word from siren-4, siren-9". It leaves out targets that were
-// cancelled.
+// "gate-7: done", or "18 of 20 done; no word from siren-4, siren-9".
 [[nodiscard]] std::string describe_receipts(const CommandUpdate& progress, const Directory& directory);
 
 }  // namespace emberline

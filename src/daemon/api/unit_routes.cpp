@@ -3,13 +3,17 @@
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "core/base/names.h"
 #include "core/base/require.h"
 #include "core/base/short_text.h"
+#include "core/service/command/topics.h"
 #include "daemon/api/command_goal.h"
 #include "daemon/api/log_routes.h"
 #include "daemon/api/target_words.h"
+#include "daemon/words/instruction.h"
+#include "daemon/words/position.h"
 #include "table/text.h"
 
 namespace emberline {
@@ -18,16 +22,10 @@ namespace {
 constexpr std::chrono::milliseconds census_poll_gap{200};
 constexpr std::size_t rows_at_once_max = 32;  // the same thread serves the radio
 constexpr std::uint64_t reads_at_once_max = 128;
+constexpr std::size_t looked_back_max = 64;
+constexpr std::chrono::minutes condition_life{2};  // as a census's result
 constexpr const char* collection_start = R"({"type":"FeatureCollection","features":[)"
                                          "\n";
-
-struct Row {
-    NodeId id{};
-    UnitStatus status;
-    std::optional<Duration> command_age;
-    WantedCommands::Wanted wanted;
-    std::optional<Duration> wanted_age;
-};
 
 Document label_document(const UnitLabel& label) {
     Document document;
@@ -35,6 +33,7 @@ Document label_document(const UnitLabel& label) {
     document["name"] = text_or_null(label.name);
     document["zones"] = label.zones;
     document["kind"] = text_or_null(label.kind);
+    add_topics(document, label.kind);
     document["latitude"] = label.place ? Document(label.place->latitude) : Document{};
     document["longitude"] = label.place ? Document(label.place->longitude) : Document{};
     return document;
@@ -46,6 +45,8 @@ Document last_command_document(const LastCommand& last, std::optional<Duration> 
     document["index"] = entry.index;
     document["console"] = entry.console;
     document["text"] = payload_text(entry.payload);
+    const Instruction instruction = instruction_of(entry);
+    document["action"] = text_or_null(instruction.fault.empty() ? printable(instruction.action) : "");
     document["age_max_s"] = seconds_or_null(age);
     document["zone"] = entry.zone ? Document(entry.zone->name) : Document{};
     document["verdict"] = name_of(entry.verdict, verdict_names);
@@ -55,8 +56,20 @@ Document last_command_document(const LastCommand& last, std::optional<Duration> 
     return document;
 }
 
-void add_status(Document& document, const Row& row) {
-    const UnitStatus& status = row.status;
+Document topic_document(const TopicView& view, Condition condition) {
+    const std::string side = view.topic == gate_topic ? action_for(view.position) : "";
+    Document document;
+    document["topic"] = text_or_null(view.topic);
+    document["condition"] = name_of(condition, condition_names);
+    document["ready"] = view.is_ready ? Document(*view.is_ready) : Document{};
+    document["position"] = text_or_null(printable(view.position));
+    document["side"] = text_or_null(side == "open" || side == "close" ? side : "");
+    document["wanted"] = view.wanted ? last_command_document(*view.wanted, view.age.age_max) : Document{};
+    document["wanted_known"] = view.knows_wanted;
+    return document;
+}
+
+void add_status(Document& document, const UnitStatus& status, std::optional<Duration> command_age) {
     const std::optional<std::uint8_t> battery = status.state.battery_percent;
     document["heard"] = status.heard ? Document(*status.heard) : Document{};
     document["heard_age_s"] = seconds_or_null(status.heard_age);
@@ -65,11 +78,8 @@ void add_status(Document& document, const Row& row) {
     document["state"] = text_or_null(printable(status.state.text));
     document["state_age_s"] = seconds_or_null(status.state_age);
     document["last_command"] =
-        status.last_command ? last_command_document(*status.last_command, row.command_age) : Document{};
+        status.last_command ? last_command_document(*status.last_command, command_age) : Document{};
     document["last_command_known"] = status.knows_last_command;
-    document["wanted"] =
-        row.wanted.command ? last_command_document(*row.wanted.command, row.wanted_age) : Document{};
-    document["wanted_known"] = row.wanted.is_known;
 }
 
 // RFC 7946. Map programs want flat properties, and the same ones in every feature.
@@ -84,10 +94,12 @@ Document feature_of(Document row) {
     }
     Document last = std::move(row["last_command"]);
     Document wanted = std::move(row["wanted"]);
-    for (const char* const moved : {"latitude", "longitude", "last_command", "wanted"}) {
+    for (const char* const moved : {"latitude", "longitude", "last_command", "wanted", "by_topic"}) {
         row.erase(moved);
     }
-    row["zones"] = fmt::to_string(fmt::join(row["zones"].get<std::vector<std::string>>(), ";"));
+    for (const char* const list : {"zones", "topics"}) {
+        row[list] = fmt::to_string(fmt::join(row[list].get<std::vector<std::string>>(), ";"));
+    }
     for (const char* const field :
          {"index", "console", "text", "age_max_s", "verdict", "receipt", "reason"}) {
         row[std::string{"last_command_"} + field] = std::move(last[field]);
@@ -98,6 +110,16 @@ Document feature_of(Document row) {
 }
 
 }  // namespace
+
+struct UnitRoutes::Row {
+    NodeId id{};
+    UnitStatus status;
+    std::optional<Duration> command_age;
+    std::vector<TopicView> topics;
+};
+
+UnitRoutes::UnitRoutes(NodeHost& host, OwnTopics& own, StatusHandler on_status)
+    : host_(host), own_(own), on_status_(std::move(on_status)), standing_(looked_back_max) {}
 
 void UnitRoutes::list_nodes(const HttpRequest& request, const ExchangePointer& exchange) {
     read_table(request, exchange, Form::rows);
@@ -157,51 +179,135 @@ std::vector<NodeId> UnitRoutes::units_in(const EntryFilter& filter) const {
                                : host_.node().roster().members(plain_name(filter.zone));
 }
 
+UnitRoutes::Row UnitRoutes::read_row(Node& node, Instant now, NodeId unit,
+                                     std::vector<service::Delivery>& entries) {
+    const auto read = [&](LogIndex index) {
+        service::Reading reading = host_.read(now, index);
+        auto* const delivery = std::get_if<service::Delivery>(&reading);
+        return delivery != nullptr ? &entries.emplace_back(std::move(*delivery)) : nullptr;
+    };
+    Row row{unit, host_.unit(now, unit)};
+    UnitStatus& status = row.status;
+    on_status_(unit, status);
+    if (const auto* const last = status.last_command ? read(status.last_command->entry.index) : nullptr) {
+        row.command_age = last->freshness.age_max;
+    } else if (std::exchange(status.last_command, std::nullopt)) {
+        status.knows_last_command = false;
+    }
+    StandingCommands::Found found = standing_.find(node, now, unit, host_.delivered());
+    for (const TopicReport& told : status.state.topics) {  // a unit looks further back
+        if (found.has_gap && told.index > node.incident_began_at() && told.index <= host_.delivered() &&
+            told.index >= node.first_index() && told.mark == mark_of(node.hash_at(told.index).value_or(0))) {
+            found.last.emplace(told.name, told.index);
+        }
+    }
+    const LogIndex newest = found.last.empty() ? 0 : std::ranges::max(found.last | std::views::values);
+    if (found.last.contains("") && found.last.at("") < newest) {
+        found.last.erase("");  // no later command would ever replace a mistyped one
+    }
+    const auto commanded = found.last | std::views::keys;
+    row.topics = views_of(node.roster().label_at(unit, end_of_log).kind, status.state,
+                          {commanded.begin(), commanded.end()});
+    for (TopicView& view : row.topics) {
+        const auto standing = found.last.find(view.topic);
+        const auto* const wanted = standing != found.last.end() ? read(standing->second) : nullptr;
+        view.knows_wanted = wanted != nullptr || (standing == found.last.end() && !found.has_gap);
+        if (wanted != nullptr) {
+            view.set_wanted(node.fate_of(wanted->entry, unit), wanted->freshness, status);
+            view.is_from_elsewhere = wanted->entry.console != host_.config().id;
+            view.is_last = wanted->entry.index == newest;
+        }
+    }
+    return row;
+}
+
+Document UnitRoutes::judge(Row row, std::vector<Entry>::iterator& checked) {
+    const RosterLog& roster = host_.node().roster();
+    Document document = label_document(roster.directory().label_of(row.id));
+    if (row.status.last_command) {
+        row.status.last_command->entry = std::move(*checked++);
+    }
+    add_status(document, row.status, row.command_age);
+    Document topics = Document::array();
+    Document gravest{{"wanted", nullptr}, {"wanted_known", row.status.knows_last_command}};
+    std::optional<std::pair<Condition, bool>> gravity;
+    Condition worst = condition_of(row.status);
+    document["condition"] = document["condition_topic"] = document["ready"] = nullptr;
+    for (TopicView& view : row.topics) {
+        if (view.wanted) {
+            view.wanted->entry = std::move(*checked++);
+        }
+        if (view.wanted && standing_.stands(row.id, view.wanted->entry)) {
+            const Instruction instruction = instruction_of(view.wanted->entry);
+            view.action = view.topic.empty() || !instruction.fault.empty() ? "" : instruction.action;
+            if (const auto start_s =
+                    start_for(instruction, row.id, roster.name_at(row.id, view.wanted->entry.index))) {
+                view.start = std::chrono::duration<double>{*start_s};
+            }
+        } else if (std::exchange(view.wanted, std::nullopt)) {
+            view.knows_wanted = false;
+        }
+        const Condition condition = condition_of(view, row.status, host_.config().radio.slowdown);
+        topics.push_back(topic_document(view, condition));
+        if (const std::pair rank{condition, !view.wanted}; !gravity || rank < *gravity) {
+            gravity = rank;
+            gravest = topics.back();
+        }
+        if (condition < worst) {
+            worst = condition;
+            document["condition_topic"] = text_or_null(view.topic);
+        }
+        if (view.is_ready && document["ready"] != false) {
+            document["ready"] = *view.is_ready;
+        }
+    }
+    document["condition"] = name_of(worst, condition_names);
+    document["wanted"] = std::move(gravest["wanted"]);
+    document["wanted_known"] = std::move(gravest["wanted_known"]);
+    document["by_topic"] = std::move(topics);
+    shown_[row.id] = {worst, WallClock::now()};
+    return document;
+}
+
+std::map<Condition, std::size_t> UnitRoutes::conditions() const {
+    std::map<Condition, std::size_t> counts;
+    for (const auto& [unit, shown] : shown_) {
+        if (WallClock::now() - shown.second < host_.pace().real(condition_life) &&
+            !host_.node().roster().holder(unit).is_retired) {
+            ++counts[shown.first];
+        }
+    }
+    return counts;
+}
+
 // A forged command must not pass for a unit's last true one, so proofs are checked first.
 void UnitRoutes::send_part(const ReaderPointer& reader, Node& node, Instant now) {
+    const bool has_status = reader->form != Form::labels;
     std::vector<Row> rows;
     std::vector<service::Delivery> entries;
-    const auto read = [&](std::optional<LastCommand>& command, bool& is_known) -> std::optional<Duration> {
-        if (!command) {
-            return std::nullopt;
-        }
-        service::Reading reading = host_.read(now, command->entry.index);
-        if (auto* const delivery = std::get_if<service::Delivery>(&reading)) {
-            return entries.emplace_back(std::move(*delivery)).freshness.age_max;
-        }
-        command.reset();
-        is_known = false;
-        return std::nullopt;
-    };
-    const std::uint64_t reads_end = wanted_.entries_read() + reads_at_once_max;
-    for (; !reader->units.empty() && rows.size() < rows_at_once_max && wanted_.entries_read() < reads_end;
-         reader->units.pop_back()) {
-        Row& row = rows.emplace_back(Row{reader->units.back()});
-        if (reader->form != Form::labels) {
-            row.status = host_.unit(now, row.id);
-            on_status_(row.id, row.status);
-            row.wanted = wanted_.find(node, now, row.id, row.status);
-        }
-        row.command_age = read(row.status.last_command, row.status.knows_last_command);
-        row.wanted_age = read(row.wanted.command, row.wanted.is_known);
+    std::map<NodeId, Duration> event_ages;  // of each unit's newest
+    for (const HeardEvent& event : has_status ? node.events(now) : std::vector<HeardEvent>{}) {
+        event_ages[event.unit] = host_.pace().real(event.age);
     }
-    host_.checker().check(std::move(entries), [this, reader, rows](std::vector<Entry> checked) mutable {
+    const std::uint64_t reads_end = standing_.entries_read() + reads_at_once_max;
+    for (; !reader->units.empty() && rows.size() < rows_at_once_max && standing_.entries_read() < reads_end;
+         reader->units.pop_back()) {
+        const NodeId unit = reader->units.back();
+        rows.push_back(has_status ? read_row(node, now, unit, entries) : Row{unit});
+        // A unit tells of trouble by an event at once, and in its report only at the next census.
+        if (Row& row = rows.back();
+            !row.topics.empty() && event_ages.contains(unit) && event_ages.at(unit) < row.status.state_age) {
+            std::ranges::for_each(row.topics, [](TopicView& view) { view.is_outdated = true; });
+            node.want_census(now, row.status.heard != false);
+        }
+    }
+    host_.checker().check(std::move(entries), [this, reader, rows, has_status](std::vector<Entry> checked) {
         auto next = checked.begin();
         std::vector<Document> documents;
-        for (Row& row : rows) {
-            documents.push_back(label_document(host_.node().roster().directory().label_of(row.id)));
-            if (row.status.last_command) {
-                row.status.last_command->entry = std::move(*next++);
-            }
-            if (std::optional<LastCommand>& wanted = row.wanted.command) {
-                wanted->entry = std::move(*next++);
-                if (!wanted_.stands(row.id, wanted->entry)) {
-                    row.wanted = {.is_known = false};
-                }
-            }
-            if (reader->form != Form::labels) {
-                add_status(documents.back(), row);
-            }
+        for (const Row& row : rows) {
+            documents.push_back(has_status
+                                    ? judge(row, next)
+                                    : label_document(host_.node().roster().directory().label_of(row.id)));
         }
         stream_part(reader, lines_of(*reader, std::move(documents)));
     });
@@ -228,26 +334,51 @@ void UnitRoutes::stream_part(const ReaderPointer& reader, std::string lines) {
 }
 
 void UnitRoutes::report_state(const HttpRequest& request, const ExchangePointer& exchange) {
-    const QueryOptions options{request, {"battery", "state"}};
-    UnitState state{state_.battery_percent, options.text("state").value_or(state_.text)};
-    if (const std::optional<std::string> level = options.text("battery"); level && level->empty()) {
-        state.battery_percent.reset();
-    } else if (const std::optional<std::uint64_t> battery = options.whole_number("battery", 0)) {
-        state.battery_percent = std::min<std::uint64_t>(*battery, battery_percent_max + 1);
+    const QueryOptions options{request, {"battery", "state", "topic", "guess", "move"}};
+    const std::optional<std::string> state = options.text("state");
+    const std::optional<std::string> guess = options.text("guess");
+    const std::string topic = options.text("topic") ? read_topic(*options.text("topic")) : "";
+    const std::optional<std::string> level = options.text("battery");
+    std::optional<std::uint8_t> battery;
+    if (level && !level->empty()) {
+        battery =
+            std::min<std::uint64_t>(options.whole_number("battery", 0).value(), battery_percent_max + 1);
+    }
+    if (const auto fault = state_fault({battery, state.value_or(guess.value_or(""))})) {
+        throw InputError(*fault);
     }
     if (!request.body.empty()) {
         throw InputError("give battery and state as options, and no body");
     }
-    set_state(state);
-    host_.soon([exchange](Node&, Instant) { exchange->reply({.body = to_line({{"reported", true}})}); });
-}
-
-void UnitRoutes::set_state(const UnitState& state) {
-    if (const std::optional<std::string> fault = state_fault(state)) {
-        throw InputError(*fault);
+    const std::optional<std::string> move = options.text("move");
+    if (((guess || move) && topic.empty()) || (guess && state) || short_text_fault(move.value_or(""))) {
+        throw InputError("a guess needs a topic and no state, and a move needs a topic and a short name");
     }
-    state_ = state;
-    host_.soon([state](Node& node, Instant) { node.report_state(state); });
+    if (move) {
+        own_.note_move(topic, *move);
+    }
+    if (guess) {
+        own_.guess(topic, *guess);
+    } else if (state) {
+        own_.post(topic, *state);
+    }
+    if (level) {
+        own_.set_battery(battery);
+    }
+    Document answer{{"reported", true}};
+    if (!topic.empty()) {
+        answer["state"] = text_or_null(own_.position_of(topic));
+    }
+    // A program that names its move says so again and again, and must not wait for the card before a "close".
+    host_.soon([this, exchange, answer, waits = state && !move](Node& node, Instant) {
+        const WriteId write = own_.save(node);
+        host_.once_saved(waits ? write : 0, [exchange, answer](bool is_saved) {
+            exchange->reply(is_saved
+                                ? HttpResponse{.body = to_line(answer)}
+                                : error_response(HttpStatus::unavailable, "disk_failing",
+                                                 "this node shows the state, but a restart would lose it"));
+        });
+    });
 }
 
 }  // namespace emberline

@@ -3,7 +3,8 @@
 #include "daemon/api/documents.h"
 #include "daemon/api/held_requests.h"
 #include "daemon/host/node_host.h"
-#include "daemon/host/wanted_commands.h"
+#include "daemon/host/own_topics.h"
+#include "daemon/host/unit_condition.h"
 
 namespace emberline {
 
@@ -13,13 +14,14 @@ public:
     using StatusHandler = std::function<void(NodeId, const UnitStatus&)>;
 
     // `on_status` gets each row that a client is shown.
-    UnitRoutes(NodeHost& host, StatusHandler on_status) : host_(host), on_status_(std::move(on_status)) {}
+    UnitRoutes(NodeHost& host, OwnTopics& own, StatusHandler on_status);
 
     void list_nodes(const HttpRequest& request, const ExchangePointer& exchange);
     void map_nodes(const HttpRequest& request, const ExchangePointer& exchange);
     void list_roster(const HttpRequest& request, const ExchangePointer& exchange);
     void report_state(const HttpRequest& request, const ExchangePointer& exchange);
-    void set_text(const std::string& text) { set_state({state_.battery_percent, text}); }
+    // How many units were in each condition, of those that a client has lately been shown.
+    [[nodiscard]] std::map<Condition, std::size_t> conditions() const;
 
 private:
     enum class Form : std::uint8_t { rows, labels, features };
@@ -34,7 +36,11 @@ private:
     };
     using ReaderPointer = std::shared_ptr<Reader>;
 
-    void set_state(const UnitState& state);  // throws InputError
+    struct Row;
+
+    // It adds the entries whose proofs must be checked.
+    [[nodiscard]] Row read_row(Node& node, Instant now, NodeId unit, std::vector<service::Delivery>& entries);
+    [[nodiscard]] Document judge(Row row, std::vector<Entry>::iterator& checked);
     void read_table(const HttpRequest& request, const ExchangePointer& exchange, Form form);
     void begin_after_census(const ReaderPointer& reader);
     void send_part(const ReaderPointer& reader, Node& node, Instant now);
@@ -43,9 +49,10 @@ private:
     [[nodiscard]] std::vector<NodeId> units_in(const EntryFilter& filter) const;
 
     NodeHost& host_;
+    OwnTopics& own_;
     StatusHandler on_status_;
-    WantedCommands wanted_;
-    UnitState state_;  // one program may report the battery, and another the state
+    StandingCommands standing_;
+    std::map<NodeId, std::pair<Condition, WallTime>> shown_;
     HeldRequests<Reader> readers_{unit_readers_max};
 };
 

@@ -15,7 +15,6 @@
 #include "bundle/api_certificate.h"
 #include "core/base/require.h"
 #include "daemon/client/far_clock.h"
-#include "daemon/host/submit_times.h"
 #include "daemon/http/connection.h"
 #include "daemon/http/exchange.h"
 #include "daemon/http/keepalive.h"
@@ -31,6 +30,7 @@ using boost::system::error_code;
 using Tcp = asio::ip::tcp;
 
 constexpr std::size_t read_bytes = 16 * 1024;
+constexpr std::chrono::milliseconds clock_doubt_max{500};
 
 // A proxy in between answers for a node that it has lost, and knows nothing of the request's fate.
 bool is_a_nodes_refusal(const ApiReply& reply) {
@@ -89,7 +89,6 @@ public:
         request_.keep_alive(false);
         request_.body() = std::move(request.body);
         request_.prepare_payload();
-        dated_query_ = std::move(request.dated_query);
         if (request.patience) {
             give_up_after(*request.patience, std::move(request.more_patience));
         }
@@ -152,23 +151,8 @@ private:
 
     void write() {
         reply_.connected = true;
-        if (!dated_query_) {
-            return http::async_write(connection_, request_, then(&Call::read));
-        }
-        dated_ = WallClock::now();
-        request_.target(std::string{request_.target()} + dated_query_());
-        if (const std::optional<BootReading> sent = clock_ ? clock_->at(dated_) : std::nullopt) {
-            request_.set(clock_header, clock_reading(*sent));
-        }
-        http::async_write_header(connection_, serializer_.emplace(request_), then(&Call::write_body));
-    }
-
-    void write_body(const std::size_t& /*bytes*/) {
-        if (WallClock::now() - dated_ < stall_min) {
-            return http::async_write(connection_, serializer_.value(), then(&Call::read));
-        }
-        reply_.failure = "this process was held up as it sent a command, so it gave that try up";
-        finish();
+        asked_ = WallClock::now();
+        http::async_write(connection_, request_, then(&Call::read));
     }
 
     void read(const std::size_t& /*bytes*/) {
@@ -185,7 +169,7 @@ private:
                 return disown();
             }
             if (const auto reading = clock_ ? parse_reading(parser_.get()[clock_header]) : std::nullopt) {
-                clock_->hear(*reading, began_);
+                std::exchange(clock_, nullptr)->hear(*reading, asked_, WallClock::now());
             }
         }
         reply_.body.append(piece_.data(), piece_.size() - parser_.get().body().size);
@@ -246,10 +230,7 @@ private:
     ReplyHandler on_reply_;
     LineHandler on_line_;
     http::request<http::string_body> request_;
-    std::optional<http::request_serializer<http::string_body>> serializer_;
-    std::function<std::string()> dated_query_;
-    WallTime began_ = WallClock::now();
-    WallTime dated_;
+    WallTime asked_;
     std::shared_ptr<FarClock> clock_;
     boost::beast::flat_buffer input_;
     http::response_parser<http::buffer_body> parser_;
@@ -287,6 +268,26 @@ ApiReply call_node(const NodeAddress& node, ApiRequest request, LineHandler on_l
         std::move(on_line));
     context.run();
     return result;
+}
+
+ApiReply submit_to_node(NodeAddress node, const ApiRequest& request, const Given& given) {
+    node.clock = node.clock ? node.clock : std::make_shared<FarClock>();
+    // A node that was frozen reads its clock again, or the command would seem to span the freeze.
+    for (int asked = 0; asked < 2 && node.clock->doubt_at(WallClock::now()) > clock_doubt_max; ++asked) {
+        ApiReply reply = call_node(node, {.target = "/v1/status", .patience = request.patience});
+        if (node.clock->doubt_at(given.end) == WallDuration::max()) {
+            return {.failure = !reply.failure.empty() ? reply.failure
+                                                      : fmt::format("the answer from {} lacks its header {}",
+                                                                    node.url, clock_header)};
+        }
+    }
+    const auto try_once = [&] {
+        ApiRequest dated = request;
+        dated.target += "&given=" + url_encoded(node.clock->readings_around(given));
+        return call_node(node, std::move(dated));
+    };
+    const ApiReply reply = try_once();
+    return reply.is_refusal("other_clock") ? try_once() : reply;  // the refusal has brought a reading
 }
 
 }  // namespace emberline

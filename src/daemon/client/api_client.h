@@ -15,12 +15,13 @@ class io_context;
 namespace emberline {
 
 class FarClock;
+struct Given;
 
 struct NodeAddress {
     std::string url;  // http://HOST:PORT or https://HOST:PORT. Another machine is reached by TLS either way
     std::string token;
     std::string certificate;  // the authorities to trust, as PEM. Empty: the system's
-    // With it, a dated request says when it was sent, so that a stall on its way counts as its wait.
+    // With it, each answer's reading is kept, which spares submit_to_node() a round trip.
     std::shared_ptr<FarClock> clock;
 };
 
@@ -28,10 +29,7 @@ struct ApiRequest {
     std::string method = "GET";
     std::string target;  // the path and query, such as /v1/log?from=1
     std::string body;
-    std::optional<std::chrono::milliseconds> patience;  // for the answer to begin; nothing: no limit
-    // The end of the query, if that tells how old the command is. It is asked for once the connection stands.
-    // The node counts on from the head, and gets no body if this process was held up before that had gone.
-    std::function<std::string()> dated_query;
+    std::optional<std::chrono::milliseconds> patience;         // for the answer to begin; nothing: no limit
     std::function<std::chrono::milliseconds()> more_patience;  // asked once, when `patience` is over
 };
 
@@ -59,5 +57,7 @@ void start_call(boost::asio::io_context& context, const NodeAddress& node, ApiRe
 
 // The same, blocking.
 [[nodiscard]] ApiReply call_node(const NodeAddress& node, ApiRequest request, LineHandler on_line = {});
+// Likewise, for a command. It tells the node when that was given, so that no stall makes it look newer.
+[[nodiscard]] ApiReply submit_to_node(NodeAddress node, const ApiRequest& request, const Given& given);
 
 }  // namespace emberline

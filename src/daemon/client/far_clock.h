@@ -4,29 +4,28 @@
 
 namespace emberline {
 
-// What a client knows of its node's clock. It never lags that, so a slow answer never passes for a stall.
+// What a client knows of its node's clock: a reading, and the round trip in which that was taken.
 class FarClock {
 public:
-    // From the answer to a request that began at `asked`.
-    void hear(const BootReading& reading, WallTime asked) {
-        if (const std::optional<BootReading> known = at(asked);
-            !known || known->boot != reading.boot || known->ms > reading.ms) {
-            reading_ = reading;
-            asked_ = asked;
-        }
-    }
+    // It keeps whichever round trip says more of the present, unless the two disagree.
+    void hear(const BootReading& reading, WallTime asked, WallTime answered);
 
-    [[nodiscard]] std::optional<BootReading> at(WallTime now) const {
-        constexpr std::int64_t ms_per_gained_ms = 1000;  // twice what NTP may slew a clock by
-        const std::int64_t passed = (now - asked_) / std::chrono::milliseconds{1};
-        return reading_ ? std::optional{BootReading{reading_->boot,
-                                                    reading_->ms + passed + passed / ms_per_gained_ms}}
-                        : std::nullopt;
-    }
+    // How far apart its bounds on the node's clock are at that time. The longest there is if it has none.
+    [[nodiscard]] WallDuration doubt_at(WallTime time) const;
+    // The option `given`, for those times of this machine's clock. It must have heard a reading.
+    [[nodiscard]] std::string readings_around(const Given& given) const;
 
 private:
-    std::optional<BootReading> reading_;
-    WallTime asked_;
+    struct RoundTrip {
+        BootReading reading;
+        WallTime asked;
+        WallTime answered;
+
+        [[nodiscard]] std::int64_t least_ms_at(WallTime time) const;
+        [[nodiscard]] std::int64_t most_ms_at(WallTime time) const;
+    };
+
+    std::optional<RoundTrip> best_;
 };
 
 }  // namespace emberline

@@ -12,6 +12,7 @@
 #include "daemon/host/proof_checker.h"
 #include "daemon/host/submit_times.h"
 #include "daemon/host/threaded_planning.h"
+#include "daemon/http/boot_clock.h"
 #include "modem/radio_port.h"
 
 namespace emberline {
@@ -47,8 +48,9 @@ public:
     void start(NodeObserver& observer);
     // Runs `task` with a fresh reading of the clock, then carries out the node's effects.
     void soon(std::function<void(Node&, Instant)> task);
-    // Only from such a task. The request `arrived` long before if this process was frozen.
-    SubmitResult submit(Instant now, Submission submission, WallTime arrived, WallDuration doubt = {});
+    // Only from such a task. `given` adds to the submission's own wait. One with no start has run out.
+    // A prompt one was given just before it was read.
+    SubmitResult submit(Instant now, Submission submission, const Given& given, bool is_prompt);
     // Calls `then` once the write is durable, or with false as soon as the disk fails.
     void once_saved(WriteId write, std::function<void(bool is_saved)> then);
 
@@ -74,6 +76,7 @@ public:
     [[nodiscard]] std::optional<UnbrokenTime> unbroken_time(Instant now) const;
     // On the machine's clock. A simulated medium may make it longer.
     [[nodiscard]] std::chrono::duration<double> stamp_length() const;
+    [[nodiscard]] std::chrono::duration<double> on_machine_clock(Duration real) const;
     [[nodiscard]] HostCounters counters() const;
 
 private:

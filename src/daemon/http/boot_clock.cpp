@@ -20,7 +20,7 @@ std::optional<BootReading> parse_reading(std::string_view text) {
     const std::size_t dot = text.find('.');
     const auto ms =
         dot == std::string_view::npos ? std::nullopt : parse_number<std::int64_t>(text.substr(dot + 1));
-    if (!ms || *ms < 0 || *ms > ms_max) {
+    if (!ms || *ms < -ms_max || *ms > ms_max) {
         return std::nullopt;
     }
     return BootReading{std::string{text.substr(0, dot)}, *ms};
@@ -29,10 +29,10 @@ std::optional<BootReading> parse_reading(std::string_view text) {
 std::optional<WallTime> time_of_reading(std::string_view reading) {
     const std::optional<BootReading> read = parse_reading(reading);
     const bool is_ours = read && read->boot == this_boot();
-    if (!read || (is_ours && read->ms > boot_time_ms())) {
+    if (!read || read->ms < 0 || (is_ours && read->ms > boot_time_ms())) {
         throw InputError("clock must be a message from the topic `clock`, unchanged");
     }
-    return is_ours ? std::optional{WallTime{std::chrono::milliseconds{read->ms}}} : std::nullopt;
+    return is_ours ? std::optional{read->time()} : std::nullopt;
 }
 
 }  // namespace emberline

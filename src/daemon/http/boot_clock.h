@@ -11,7 +11,7 @@
 
 namespace emberline {
 
-// In an answer, the node's reading. In a request, the most that it read as the request was sent.
+// Of every answer.
 inline constexpr const char* clock_header = "Emberline-Clock";
 
 // Since the machine's boot, so a reading outlasts a restart of the bridge, and no time of day is trusted.
@@ -19,7 +19,15 @@ inline constexpr const char* clock_header = "Emberline-Clock";
 
 struct BootReading {
     std::string boot = this_boot();
-    std::int64_t ms = boot_time_ms();
+    std::int64_t ms = boot_time_ms();  // below 0 for a time before the boot
+
+    [[nodiscard]] WallTime time() const { return WallTime{std::chrono::milliseconds{ms}}; }
+};
+
+// Between which two times of this machine's clock a command was given.
+struct Given {
+    std::optional<WallTime> start;  // nothing: at any time before its end
+    WallTime end;
 };
 
 [[nodiscard]] std::string clock_reading(const BootReading& reading = {});

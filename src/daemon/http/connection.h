@@ -6,6 +6,8 @@
 #include <boost/asio/ssl/stream.hpp>
 #include <optional>
 
+#include "modem/wall_clock.h"
+
 namespace emberline {
 
 class HttpConnection {
@@ -34,6 +36,12 @@ public:
                (ssl != nullptr && (SSL_has_pending(ssl) != 0 || BIO_ctrl_pending(SSL_get_rbio(ssl)) > 0));
     }
 
+    // Its requests came one after another, though the kernel dates them only to within a tick.
+    [[nodiscard]] WallTime date_request(WallTime came_by) {
+        last_request_ = std::max(came_by, last_request_);
+        return last_request_;
+    }
+
     executor_type get_executor() { return socket_.get_executor(); }
 
     template <typename Buffers, typename Handler>
@@ -58,6 +66,7 @@ private:
     Socket socket_;
     std::shared_ptr<boost::asio::ssl::context> context_;
     std::optional<Tls> tls_;
+    WallTime last_request_;
 };
 
 }  // namespace emberline

@@ -1,10 +1,12 @@
 #include "daemon/http/server.h"
 
 #include <fmt/format.h>
+#include <poll.h>
+
+#include <boost/asio/post.hpp>
 
 #include "core/base/require.h"
 #include "daemon/http/keepalive.h"
-#include "daemon/http/session.h"
 
 namespace emberline {
 namespace {
@@ -16,6 +18,7 @@ using boost::system::error_code;
 constexpr std::chrono::milliseconds accept_pause{50};
 // A new connection has this long to send its request, however many others wait.
 constexpr std::chrono::seconds idle_time_min{1};
+constexpr std::chrono::milliseconds look_period{100};
 
 ip::tcp::acceptor listen_at(boost::asio::io_context& loop, const HostPort& place) {
     try {
@@ -28,14 +31,42 @@ ip::tcp::acceptor listen_at(boost::asio::io_context& loop, const HostPort& place
 }  // namespace
 
 HttpServer::HttpServer(boost::asio::io_context& loop, const HostPort& place)
-    : acceptor_(listen_at(loop, place)), pause_(loop), turns_(loop.get_executor()) {}
+    : acceptor_(listen_at(loop, place)), pause_(loop), turns_(loop.get_executor()), look_timer_(loop) {}
 
 void HttpServer::serve(ApiAuthority authority, std::vector<std::string> host_names,
                        std::size_t body_bytes_max, HttpHandler handler) {
     service_ = std::make_shared<Service>(
         Service{std::move(handler), {std::move(authority), std::move(host_names)}, body_bytes_max, &turns_});
-    service_->witness = witness_ ? &*witness_ : nullptr;
     accept();
+}
+
+bool HttpServer::is_empty() {
+    pollfd queue{.fd = acceptor_.native_handle(), .events = POLLIN, .revents = 0};
+    return ::poll(&queue, 1, 0) == 0;
+}
+
+// Asio may have taken input whose handler has yet to run. So a look counts only if it still holds once the
+// handlers that were waiting have run.
+void HttpServer::keep_looking() {
+    const auto for_each_inlet = [this](const auto& visit) {
+        visit(*this);
+        std::ranges::for_each(service_->inlets, [&](Inlet* inlet) { visit(*inlet); });
+    };
+    const WallTime looked = WallClock::now();
+    for_each_inlet([](Inlet& inlet) { inlet.seems_empty = inlet.is_empty(); });
+    boost::asio::post(acceptor_.get_executor(), [for_each_inlet, looked] {
+        for_each_inlet([&](Inlet& inlet) {
+            if (inlet.seems_empty && inlet.is_empty()) {
+                inlet.empty_at = std::max(inlet.empty_at, looked);
+            }
+        });
+    });
+    look_timer_.expires_after(look_period);
+    look_timer_.async_wait([this](error_code error) {
+        if (!error) {
+            keep_looking();
+        }
+    });
 }
 
 std::string HttpServer::url() const {
@@ -49,7 +80,8 @@ void HttpServer::accept() {
     acceptor_.async_accept([this](error_code error, ip::tcp::socket socket) {
         if (!error) {
             probe_silent_peer(socket.native_handle());
-            serve_connection(std::move(socket), service_);
+            serve_connection(std::move(socket), empty_at, service_);
+            note_if_empty();
         }
         if (!error && make_room()) {
             accept();

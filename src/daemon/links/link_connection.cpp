@@ -179,7 +179,7 @@ void LinkConnection::choose_key() {
     } else if (key <= after_) {
         end("the peer does not have the next key yet");
     } else {
-        session_ = {theirs_.node, *key, keys_.at(*key), session_.has_dialled};
+        session_ = {theirs_.node, *key, keys_.at(*key), session_.has_dialled, ours_.history};
         shared_key_ = session_.has_dialled ? ip::shared_key(session_.key, ours_, theirs_)
                                            : ip::shared_key(session_.key, theirs_, ours_);
         use_shared_key(stream_.native_handle(), shared_key_);
@@ -187,7 +187,7 @@ void LinkConnection::choose_key() {
         stream_.async_handshake(
             session_.has_dialled ? asio::ssl::stream_base::client : asio::ssl::stream_base::server,
             [this, handler = then([this] { open(); })](const error_code& error) {
-                if (error && !has_ended_) {  // two histories may each have a key of that number
+                if (error && !has_ended_) {  // a drill and the mesh may each have a key of that number
                     tell_of_refusal();
                 }
                 handler(error);
@@ -201,7 +201,9 @@ void LinkConnection::hear_wrap() {
     }
     tell_of_refusal();
     const bool is_ahead = keys_.begin()->first > theirs_.keys.front();
-    if ((is_ahead ? host_.node.node().second_greeting(theirs_) : theirs_).wrap) {
+    if (ours_.history != theirs_.history) {
+        end("the peer is in another history");
+    } else if ((is_ahead ? host_.node.node().second_greeting(theirs_) : theirs_).wrap) {
         end("one end had missed a change of the mesh's key");
     } else {
         end(is_ahead ? "the peer has an old key, and may have been revoked"

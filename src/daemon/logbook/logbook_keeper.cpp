@@ -83,7 +83,7 @@ void LogbookKeeper::take_notes(const Node& node, Instant now) {
         NoteTime raised = present();
         raised.time -= std::chrono::floor<DayTime::duration>(Pace{host_.config().radio}.real(event.age));
         notebook_.note_event(raised, event,
-                             node.roster().name_at(event.unit, event.heard_before.value_or(end_of_log)));
+                             node.roster().name_at(event.unit, event.raised_before.value_or(end_of_log)));
     }
     notebook_.note_running(present());
 }

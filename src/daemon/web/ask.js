@@ -1,23 +1,27 @@
 // The questions that come before a command which may be a slip.
 
-import { actionIn, actionsOf, actionsWith, countOf, kindsOf, standsBy } from "./kinds.js";
+import { actingIn, buttonFor, buttonsOf, countOf } from "./buttons.js";
 import { byId, capital, element, show } from "./page.js";
+import { expecting } from "./rows.js";
+import { AIMING_MS } from "./taps.js";
 
-export const DOUBLE_TAP_MS = 600; // its button may appear under the finger
-
-export function ask(question, yes) {
+// With a `field`, it gives the words that are typed there.
+export function ask(question, yes, field) {
   const dialog = byId("asking");
   show("question", ...question);
   show("yes", yes);
+  show("ask-label", field || "");
+  byId("ask-more").hidden = !field;
+  byId("answer").value = "";
   const holdBack = (isHeld) => ["yes", "no"].forEach((id) => byId(id).toggleAttribute("disabled", isHeld));
   holdBack(true);
   const timer = setTimeout(() => {
     holdBack(false);
-    byId("no").focus();
-  }, DOUBLE_TAP_MS);
+    byId(field ? "answer" : "no").focus();
+  }, AIMING_MS); // they may appear under the finger
   dialog.showModal();
   return new Promise((answer) => {
-    byId("yes").onclick = () => answer(true);
+    byId("yes").onclick = () => (field ? byId("answer").value.trim() && answer(byId("answer").value.trim()) : answer(true));
     byId("no").onclick = dialog.oncancel = () => answer(false);
   }).finally(() => {
     clearTimeout(timer);
@@ -25,41 +29,23 @@ export function ask(question, yes) {
   });
 }
 
-// Gives a test of whether these buttons have stood still, and in the open, for long enough to be aimed at.
-// `meaning` tells what they act on.
-export function watchButtons(selector, meaning = () => null) {
-  let [layout, since] = ["", 0];
-  const isSteady = () => {
-    const places = [...document.querySelectorAll(selector)].map((button) => [button.value, button.getBoundingClientRect()]);
-    const present = JSON.stringify([meaning(), byId("asking").open, places]);
-    if (present !== layout) {
-      [layout, since] = [present, performance.now()];
-    }
-    return performance.now() - since >= DOUBLE_TAP_MS;
-  };
-  const watch = () => {
-    isSteady();
-    requestAnimationFrame(watch);
-  };
-  watch();
-  return isSteady;
-}
-
-// `units` are its targets, as far as the page knows them. `slip` is the question for a tap that may have missed.
-export async function isMeant(text, units, zone, slip) {
-  if (slip) {
-    return ask(slip, capital(text));
+// `units` are its targets as the page shows them, and `where` ends the question. Gives nothing if it is not meant,
+// and otherwise the options with which the console refuses it if it would now go to other units.
+export async function confirmed(text, units, where, isSlip) {
+  const button = buttonFor(text);
+  const usual = buttonsOf(units).map(({ action }) => `“${action}”`);
+  if (!button) {
+    const question = ["“", element("bdi", "", text), usual.length > 0 ? `” is not ${usual.join(" or ")}. Send it all the same?` : "” goes to a whole zone. Send it?"];
+    return (usual.length === 0 && !where.zone) || await ask(question, "Send") ? {} : null;
   }
-  const action = actionIn(text);
-  const actions = actionsWith(action);
-  if (action === actions?.unsafe) {
-    const kinds = kindsOf(units);
-    const acting = units.filter((unit) => !zone || !standsBy(unit, text, kinds));
-    const isMany = acting.length > 1 || (zone && units.length === 0);
-    const whom = units.length > 0 ? countOf(acting) : "every unit";
-    return !isMany || ask([`${capital(action)} ${whom}`, ...(zone ? [" in zone ", element("bdi", "", zone)] : []), "?"], capital(action));
+  const acting = where.zone ? actingIn(units, button) : units;
+  const isMany = acting.length > 1 || (where.zone && units.length === 0);
+  const whom = where.name && !where.zone ? element("bdi", "", where.name) : (units.length > 0 && countOf(acting)) || "every unit";
+  const question = [`${capital(button.action)} `, whom, ...(where.zone ? [" in zone ", element("bdi", "", where.zone)] : []), "?"];
+  const asks = isSlip || (isMany && button.side === "unsafe");
+  if (asks && !await ask(question, capital(button.action))) {
+    return null;
   }
-  const usual = new Set(units.map(actionsOf).filter(Boolean).flatMap(Object.values));
-  return usual.size === 0 || usual.has(action)
-    || ask(["“", element("bdi", "", text), `” is not ${[...usual].map((word) => `“${word}”`).join(" or ")}. Send it all the same?`], "Send");
+  const isShown = (asks || where.name) && acting.length > 0 && acting.every(({ node }) => node);
+  return isShown ? expecting(acting) : {};
 }

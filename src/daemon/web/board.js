@@ -1,27 +1,28 @@
 // The first screen: the map, the zones, the units, and what can be done with the one that is chosen.
 
-import { DOUBLE_TAP_MS, isMeant, watchButtons } from "./ask.js";
-import { TONES, isLow } from "./condition.js";
-import { actionsOf, countOf, hasPosition, sideOf, wordFor } from "./kinds.js";
+import { confirmed } from "./ask.js";
+import { actingIn, buttonFor, buttonsOf, countOf, isActuator, sideOf, wordFor } from "./buttons.js";
+import { CONDITIONS, TONES, isLow } from "./condition.js";
 import { checkLinks, knownLinks, partnersOf, showLinks } from "./links.js";
 import { bringIntoView, showMap, startMap } from "./map.js";
-import { crewRows, drawOutcome, isUnseenLoss, markSeen, outcomeOf } from "./outcome.js";
-import { byId, capital, element, factsOf, show, spanOf } from "./page.js";
+import { button, byId, capital, element, factsOf, onButton, show, spanOf } from "./page.js";
+import { crewRows, drawOutcome, isUnseenLoss, markSeen, outcomeOf } from "./recent.js";
 import { nameOf, targetFor } from "./roster.js";
 import { isInFlight, sendNew } from "./rows.js";
+import { startTest } from "./runs.js";
 import { onClickInList } from "./sent.js";
-import { ageNow, allUnits, allZones, membersOf, unitWith, wantedOf } from "./units.js";
+import { AIMING_MS, mayHaveMissed } from "./taps.js";
+import { ageNow, allUnits, allZones, lastHeardS, membersOf, unitWith } from "./units.js";
 
 const ROWS_SHOWN = 100;
 const ZONES_SHOWN = 40;
 const RECENT_SHOWN = 1;
 
-let chosen = {}; // a `node`, a `zone` or neither, and the row that was last `sent` to it
+let chosen = {}; // a `node`, a `zone` or neither, its `units` as last drawn, and the row that was last `sent` to it
 let redraw = null;
 
 export const chosenNode = () => chosen.node;
 
-const button = (className, value, ...children) => Object.assign(element("button", className, ...children), { value });
 const chosenUnits = () => (chosen.zone ? membersOf(chosen.zone) : [unitWith(chosen.node)].filter(Boolean));
 const chosenTarget = () => (chosen.zone ? `zone:${chosen.zone}` : targetFor(chosen.node));
 const isHeldBack = ({ sent, justSent }, text) => isInFlight(sent) || justSent === text;
@@ -30,8 +31,7 @@ function ago(unit, age) {
   return age === null ? "" : `${spanOf(Math.ceil(ageNow(unit, age)))} ago`;
 }
 
-// A receipt may be newer than its answer to the census.
-const lastHeard = (unit) => ago(unit, Math.min(unit.heard_age_s, unit.state_age_s ?? Infinity));
+const lastHeard = (unit) => `${spanOf(Math.ceil(lastHeardS(unit)))} ago`;
 
 function linkWarning(node) {
   const { cutsOff, apart } = knownLinks();
@@ -41,38 +41,47 @@ function linkWarning(node) {
   return apart.has(node) ? "Hangs on weak links or a console" : "";
 }
 
-function standing(unit) {
-  const wanted = wantedOf(unit);
-  const cell = (name, className, value, age) =>
-    element("span", `cell ${name}`, element("span", "facts", `${name} `), element("bdi", className, value), element("span", "facts", age && ` ${age}`));
-  const isKnown = unit.state_age_s !== null;
-  const cells = [
-    wanted ? cell("wanted", "value", hasPosition(unit) ? wordFor(wanted.text) : wanted.text, ago(unit, wanted.age_max_s))
-      : cell("wanted", "facts", wanted === null ? "nothing yet" : "not known", ""),
-    !unit.state && wanted?.receipt === "done" ? cell("reported", "value", "done", "")
-      : cell("reported", unit.state ? "value" : "facts", wordFor(unit.state) || (isKnown ? "nothing" : "not known"), ago(unit, unit.state_age_s)),
+const cell = (name, value, otherwise, age) => element("span", `cell ${name}`, element("span", "facts", `${name} `),
+  element("bdi", value ? "value" : "facts", value || otherwise), element("span", "facts", age && ` ${age}`));
+
+function cellsOf(unit, { topic, condition, position, wanted, wanted_known: isKnown }) {
+  const isAlone = unit.by_topic.length <= 1;
+  const told = position || (isAlone ? unit.state : null);
+  const isDone = !told && wanted?.receipt === "done";
+  return [
+    isAlone ? "" : element("span", "facts topic", ...factsOf([topic || "other", CONDITIONS[condition]?.word])),
+    cell("wanted", wanted && ((topic === "gate" && wordFor(wanted.action)) || wanted.text), isKnown ? "nothing yet" : "not known",
+      wanted ? ago(unit, wanted.age_max_s) : ""),
+    cell("reported", isDone ? "done" : wordFor(told), unit.state_age_s === null ? "not known" : "nothing", isDone ? "" : ago(unit, unit.state_age_s)),
   ];
+}
+
+function standing(unit) {
+  const topics = unit.by_topic.length === 0 && unit.state ? [{ wanted_known: true }] : unit.by_topic;
   const notes = [
-    wanted?.reason,
+    ...topics.map(({ wanted }) => wanted?.reason),
+    ...topics.map(({ topic, ready }) => ready === false && `no program is running for its ${topic}`),
     !unit.heard && unit.heard_age_s !== null && `last heard ${lastHeard(unit)}`,
     isLow(unit) && `battery ${unit.battery}%`,
   ];
   return [
-    ...(wanted || unit.state || actionsOf(unit) ? cells : []),
+    ...topics.flatMap((topic) => cellsOf(unit, topic)),
     element("span", "warning", ...factsOf(notes)),
     element("span", "point", linkWarning(unit.node)),
   ];
 }
 
-function badge({ unit, condition }) {
-  const isActive = condition.tone === "good" && sideOf(unit) === "unsafe";
-  return element("span", `state ${isActive ? "active" : condition.tone}`, condition.word || (actionsOf(unit) && wordFor(unit.state)) || "heard");
+const wordOf = ({ unit, condition }) => condition.word || wordFor(unit.by_topic.find(({ position }) => position)?.position);
+
+function badge(item) {
+  const isActive = item.condition.tone === "good" && sideOf(item.unit) === "unsafe";
+  const isReady = item.unit.ready && "ready";
+  return element("span", `state ${isActive ? "active" : item.condition.tone}`, wordOf(item) || isReady || "heard");
 }
 
 function tally(items) {
   const counts = new Map();
-  for (const { unit, condition } of items) {
-    const word = condition.word || (actionsOf(unit) && wordFor(unit.state));
+  for (const word of items.map(wordOf)) {
     counts.set(word, (counts.get(word) || 0) + 1);
   }
   return [...counts].filter(([word]) => word).map(([word, count]) => `${count} ${word}`);
@@ -85,9 +94,9 @@ function showRows(items) {
       .some((word) => word?.toLowerCase().includes(wanted)));
   const found = items.filter(matches);
   show("unit-rows", ...found.slice(0, ROWS_SHOWN).map((item) =>
-    button("unit", item.unit.node, element("bdi", "name text", nameOf(item.unit.node)), badge(item), ...standing(item.unit))));
+    button("unit", item.unit.node, nameOf(item.unit.node), element("bdi", "name text", nameOf(item.unit.node)), badge(item), ...standing(item.unit))));
   show("unit-counts", ...factsOf([
-    found.length === items.length ? `${items.length} units` : `${found.length} of ${items.length} units`,
+    found.length === items.length ? `${items.length} units` : `${found.length} of ${items.length} units${chosen.zone ? ` in zone ${chosen.zone}` : ""}`,
     ...tally(found).slice(0, 8),
     found.length > ROWS_SHOWN && `the first ${ROWS_SHOWN} are listed`,
   ]));
@@ -101,7 +110,7 @@ function showZones(items) {
     .sort(new Intl.Collator([], { numeric: true }).compare);
   show("zones", ...zones.slice(0, ZONES_SHOWN).map((zone) => {
     const tone = tones.get(zone);
-    const chip = button(`zone ${tone}`, zone, { bad: "! ", wait: "… " }[tone] || "", element("bdi", "", zone));
+    const chip = button(`zone ${tone}`, zone, zone === chosen.zone, { bad: "! ", wait: "… " }[tone] || "", element("bdi", "", zone));
     chip.setAttribute("aria-pressed", zone === chosen.zone);
     return chip;
   }), zones.length > ZONES_SHOWN ? element("span", "facts", "Find the others by name") : "");
@@ -124,24 +133,35 @@ function factsOfChosen(items) {
   ]))];
 }
 
-function showChosen(items, status, answers) {
-  if (chosen.node && ![String(chosen.node), chosenTarget()].includes(chosen.target)) {
-    chosen = {}; // renamed, so its buttons must not stay under a finger
+function actionButton(units, { action, topic, side }) {
+  const acting = actingIn(units, { topic });
+  const made = button(side, action, [chosen.target, ...acting.map(({ node }) => node)], capital(action) + (chosen.zone ? ` ${countOf(acting)}` : ""));
+  made.dataset.sends = "";
+  return Object.assign(made, { disabled: isHeldBack(chosen, action) });
+}
+
+// What has been renamed or has gone is chosen no more, so it leaves neither its buttons nor its filter.
+function dropStaleChoice() {
+  const isRenamed = chosen.node && ![String(chosen.node), chosenTarget()].includes(chosen.target);
+  if (isRenamed || (chosen.name && chosenUnits().length === 0)) {
+    chosen = { notice: `${chosen.name} has been renamed, or is no longer on the roster. All units are listed.` };
   }
-  const units = chosenUnits();
+}
+
+function showChosen(items, status, answers) {
+  const units = chosen.units = chosenUnits();
   byId("chosen").hidden = units.length === 0;
+  byId("unchosen").hidden = !chosen.notice;
+  show("unchosen", chosen.notice || "", " ", element("span", "warning", byId("chosen-problem").textContent));
   if (units.length === 0) {
     return;
   }
-  show("chosen-name", chosen.zone ? `Zone ${chosen.zone}` : nameOf(chosen.node));
+  show("chosen-name", chosen.name);
   show("chosen-facts", ...factsOfChosen(items));
   show("chosen-sent", crewRows().includes(chosen.sent) ? drawOutcome(chosen.sent, answers) : "");
   byId("actions").hidden = byId("other").hidden = status.read_only;
-  show("actions", ...[...new Set(units.map(actionsOf))].filter(Boolean).sort((one, other) => one.safe.localeCompare(other.safe))
-    .flatMap((actions) => Object.entries(actions).map(([side, action]) => {
-      const whom = chosen.zone ? ` ${countOf(units.filter((unit) => actionsOf(unit) === actions))}` : "";
-      return Object.assign(button(side, action, capital(action) + whom), { disabled: isHeldBack(chosen, action) });
-    })));
+  byId("test").hidden = !units.some(isActuator);
+  show("actions", ...buttonsOf(units).map((each) => actionButton(units, each)));
 }
 
 function showRecent(answers) {
@@ -154,10 +174,11 @@ function showRecent(answers) {
 // `items` are the units with their conditions.
 export function showBoard(items, status, answers, doubt) {
   const rank = ({ unit, condition }) =>
-    4 * TONES.indexOf(condition.tone) + (linkWarning(unit.node) ? 0 : 2) + (actionsOf(unit) ? 0 : 1);
+    4 * TONES.indexOf(condition.tone) + (linkWarning(unit.node) ? 0 : 2) + (isActuator(unit) ? 0 : 1);
   const sorted = items.map((item) => ({ ...item, rank: rank(item) })).sort((one, other) => one.rank - other.rank);
   byId("units-doubt").hidden = !doubt;
   show("units-doubt", doubt);
+  dropStaleChoice();
   showZones(sorted);
   showChosen(sorted, status, answers);
   showRecent(answers);
@@ -170,7 +191,8 @@ export function showBoard(items, status, answers, doubt) {
 
 function choose(next) {
   chosen = next;
-  chosen.target = chosenTarget();
+  chosen.target = chosen.target || chosenTarget();
+  chosen.name = chosen.name || (chosen.zone ? `Zone ${chosen.zone}` : chosen.node && nameOf(chosen.node));
   show("chosen-problem");
   byId("other").reset();
   redraw();
@@ -185,20 +207,17 @@ function holdBack(card, text) {
   card.timer = setTimeout(() => {
     card.justSent = null;
     redraw();
-  }, DOUBLE_TAP_MS);
+  }, AIMING_MS);
 }
 
-function questionFor({ textContent }) {
-  return [textContent, chosen.zone ? " in zone " : " ", element("bdi", "", chosen.zone || nameOf(chosen.node)), "?"];
-}
-
-async function send(text, slip) {
-  const [mine, targets] = [chosen, chosenTarget()];
-  if (isHeldBack(mine, text) || !text.trim() || !await isMeant(text, chosenUnits(), chosen.zone, slip)) {
+async function send(text, isSlip) {
+  const mine = chosen;
+  const shown = !isHeldBack(mine, text) && text.trim() && await confirmed(text, mine.units, mine, isSlip);
+  if (!shown) {
     return;
   }
   show("chosen-problem");
-  const answer = sendNew(new URLSearchParams({ targets }), text);
+  const answer = sendNew(new URLSearchParams({ targets: mine.target, urgent: buttonFor(text)?.side === "safe", ...shown }), text);
   [mine.sent] = crewRows();
   holdBack(mine, text);
   const typed = byId("other-text").value;
@@ -217,12 +236,8 @@ async function send(text, slip) {
 
 export function startBoard(draw) {
   redraw = draw;
-  const onButton = (id, act) => byId(id).addEventListener("click", ({ target, detail }) => {
-    const pressed = target.closest("button");
-    return pressed && act(pressed, detail > 0);
-  });
-  const onOutcome = async (target, isTap) => {
-    const answer = target.matches(".seen") ? markSeen(target.value) : onClickInList(target, isTap);
+  const onOutcome = async (target, tap) => {
+    const answer = target.matches(".seen") ? markSeen(target.value) : onClickInList(tap);
     redraw();
     await answer;
     redraw();
@@ -231,11 +246,11 @@ export function startBoard(draw) {
   onButton("unit-rows", ({ value }) => choose({ node: Number(value) }));
   onButton("zones", ({ value }) => choose(value === chosen.zone ? {} : { zone: value }));
   onButton("unchoose", () => choose({}));
-  byId("headline").addEventListener("click", () => choose({})); // the gravest are at the top of the list
-  const isSteady = watchButtons("#actions button", () => chosen.target);
-  onButton("actions", (pressed, isTap) => send(pressed.value, isTap && !isSteady() && questionFor(pressed)));
+  byId("standing").addEventListener("click", () => choose({})); // the gravest are at the top of the list
+  onButton("actions", ({ value }, tap) => send(value, mayHaveMissed(tap)));
   onButton("recent", onOutcome);
   onButton("chosen-sent", onOutcome);
+  onButton("test", () => startTest(chosen.target));
   onButton("whole-field", () => bringIntoView(allUnits()));
   onButton("check-links", () => checkLinks().finally(redraw));
   byId("unit-filter").addEventListener("input", redraw);

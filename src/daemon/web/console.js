@@ -7,11 +7,15 @@ import { markEventsSeen, refreshEvents, showEvents } from "./events.js";
 import { send, showCondition, showExpiries } from "./form.js";
 import { refreshLinks } from "./links.js";
 import { extendLog } from "./log.js";
-import { crewRows, outcomeOf } from "./outcome.js";
 import { Refusal, byId, call, element, show } from "./page.js";
+import { crewRows, outcomeOf } from "./recent.js";
 import { forgetRoster, loadRoster } from "./roster.js";
+import { refreshRuns, showRuns, startRuns } from "./runs.js";
+import { refreshSectors, showSectors, startSectors } from "./sectors.js";
 import { onClickInList, refreshSent } from "./sent.js";
+import { watchTaps } from "./taps.js";
 import { allUnits, isTableFresh, refreshUnits, tableFailure, tableLabels } from "./units.js";
+import { refreshWarnings, showWarnings, startWarnings } from "./warnings.js";
 
 const POLL_MS = 400;
 const FIRST_POLL_MS = 100;
@@ -63,12 +67,13 @@ function showStatus() {
   show("alarms", ...alarms.map((alarm) => element("li", "", alarm)));
 }
 
-function draw() {
+function drawAll() {
   const isOpen = isSignedIn() && Boolean(status);
   byId("sign-in").hidden = isSignedIn();
   byId("board").hidden = !isOpen || !isOnBoard();
   byId("details").hidden = !isOpen || isOnBoard();
   Object.assign(byId("other-view"), { hidden: !isOpen || !isConsole(), hash: isOnBoard() ? "details" : "board" });
+  byId("show-crews").hidden = byId("board").hidden;
   show("other-view", isOnBoard() ? "Details" : "Board");
   if (!isOpen) {
     showBanner(...(isSignedIn() && silence ? ["bad", silence] : ["plain", "Emberline"]));
@@ -76,7 +81,7 @@ function draw() {
   }
   const answers = !silence && Math.abs(Date.now() - statusAt) < STATUS_LIFE_MS; // a phone may have slept
   const isCurrent = answers && !status.pause && isTableFresh();
-  const items = allUnits().map((unit) => ({ unit, condition: conditionOf(unit, isCurrent, status?.radio.slowdown) }));
+  const items = allUnits().map((unit) => ({ unit, condition: conditionOf(unit, isCurrent) }));
   showStatus();
   if (answers) {
     showStanding(status, items, failure);
@@ -85,8 +90,21 @@ function draw() {
   }
   if (isOnBoard()) {
     const pause = status.pause ? "This console is out of touch. Units may have moved since they reported, and sound ones may show as silent." : "";
+    showWarnings(status);
     showEvents();
+    showRuns(status);
+    showSectors(status);
     showBoard(items, status, answers, silence ? "Units may have moved since they reported." : pause);
+  }
+}
+
+// What is left on the screen after a fault must not pass for the present.
+function draw() {
+  try {
+    drawAll();
+  } catch (error) {
+    showBanner("bad", "This page has a fault, and may be out of date", error.message);
+    reportError(error);
   }
 }
 
@@ -116,7 +134,8 @@ async function refresh() {
     const parts = await Promise.allSettled([loadRoster(`${next.roster_revision} ${next.orders?.count} ${tableLabels()}`)]);
     takeStatus(next, askedAt);
     drawIfRested();
-    parts.push(...await Promise.allSettled([refreshSent(status), refreshEvents(status), !isOnBoard() && extendLog(status).then(showCondition)]));
+    parts.push(...await Promise.allSettled([refreshSent(status), refreshEvents(status), isConsole() && refreshWarnings(),
+      ...(isOnBoard() ? [refreshRuns(), refreshSectors()] : []), !isOnBoard() && extendLog(status).then(showCondition)]));
     failure = parts.find((part) => part.reason)?.reason;
     if (failure) {
       forgetRoster();
@@ -169,17 +188,25 @@ function takeTokenFromLink() {
 }
 
 byId("send").addEventListener("submit", send);
-byId("commands").addEventListener("click", ({ target, detail }) => onClickInList(target, detail > 0));
+byId("commands").addEventListener("click", onClickInList);
 byId("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   keepToken(byId("token").value);
   byId("sign-in").reset();
 });
-byId("events-seen").addEventListener("click", () => {
-  markEventsSeen();
+byId("events-seen").addEventListener("click", (tap) => {
+  markEventsSeen(tap);
   draw();
 });
+byId("show-crews").addEventListener("click", () => {
+  byId("crews").toggleAttribute("hidden");
+  byId("side").scrollTo(0, 0);
+});
+watchTaps();
 startBoard(draw);
+startRuns(draw);
+startWarnings(draw);
+startSectors(draw);
 window.addEventListener("hashchange", takeTokenFromLink);
 document.addEventListener("visibilitychange", draw);
 setInterval(drawIfRested, DRAW_MS); // ages go on while both loops wait

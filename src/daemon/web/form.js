@@ -1,6 +1,6 @@
 // The form that sends a command.
 
-import { isMeant } from "./ask.js";
+import { confirmed } from "./ask.js";
 import { byId, show, spanOf } from "./page.js";
 import { folded, mayBeName } from "./roster.js";
 import { sendNew } from "./rows.js";
@@ -36,18 +36,16 @@ function targetsInForm() {
   return [...new Set(targets.filter(Boolean).map(asId))].sort().join(",");
 }
 
-function isMeantFor(text, targets) {
+function confirmedFor(text, targets) {
   const words = targets.split(",").map(folded);
   const zoneIn = (word) => word.match(/^zone:-?(.+)/)?.[1];
-  const unitCalled = (word) => allUnits().find(({ node, name }) => [String(node), folded(name || "")].includes(word)) || {};
+  const unitCalled = (word) => allUnits().find(({ node, name }) => [String(node), folded(name || "")].includes(word)) || { topics: [], by_topic: [] };
   const units = words.filter(Boolean).flatMap((word) => (zoneIn(word) ? membersOf(zoneIn(word)) : unitCalled(word)));
-  return isMeant(text, [...new Set(units)], words.map(zoneIn).filter(Boolean).join(" and ") || undefined);
+  return confirmed(text, [...new Set(units)], { zone: words.map(zoneIn).filter(Boolean).join(" and ") });
 }
 
 function commandInForm() {
-  // A hand-off counts only with a condition.
-  const isHandoff = byId("subject").value.trim() && ["take", "release"].includes(byId("text").value);
-  const isConditional = byId("quiet").checked || isHandoff;
+  const isConditional = byId("quiet").checked;
   const options = {
     urgent: String(byId("urgent").checked),
     targets: targetsInForm(),
@@ -75,12 +73,13 @@ export async function send(event) {
     show("send-answer", "Not sent: “To” names no unit.");
     return;
   }
-  if (!await isMeantFor(text, query.get("targets") || "")) {
+  const shown = await confirmedFor(text, query.get("targets") || "");
+  if (!shown) {
     return;
   }
   byId("send-button").disabled = true;
   show("send-answer");
-  const answer = sendNew(query, text);
+  const answer = sendNew(new URLSearchParams([...query, ...Object.entries(shown)]), text);
   showSent();
   const refusal = await answer;
   if (refusal) {

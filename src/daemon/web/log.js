@@ -1,7 +1,7 @@
 // The newest entries of the log.
 
 import { Refusal, byId, call, element, factsOf, spanOf, timeOfDay } from "./page.js";
-import { addressOf, nameOf } from "./roster.js";
+import { addressOf, nameIn } from "./roster.js";
 
 const ENTRIES_SHOWN = 200;
 const WARNINGS = {
@@ -15,11 +15,17 @@ const WARNINGS = {
 const NO_ENTRY = { index: 0, hash: null, cursor: null };
 let newest = NO_ENTRY;
 
+function supersededIn(entry) {
+  const units = (entry.superseded_at || []).map((node) => nameIn(entry, node)).join(", ");
+  return (units && `superseded at ${units} by index ${entry.superseded_by.join(", ")}`) || (entry.may_be_superseded ? "may be superseded" : "");
+}
+
 function entryRow(entry) {
   const facts = [
     entry.time && `${entry.time_estimated ? "about " : ""}${timeOfDay(entry.time)}`,
-    entry.verdict === "order" ? "for the mesh itself" : `from ${nameOf(entry.console)}`,
+    entry.verdict === "order" ? "for the mesh itself" : `from ${nameIn(entry, entry.console)}`,
     ...addressOf(entry),
+    entry.urgent && "urgent",
     entry.repeat_of && `first at index ${entry.repeat_of}`,
     entry.if_quiet_since !== null && `if quiet since index ${entry.if_quiet_since}`,
     entry.expires_after_s !== null && `expiry ${spanOf(entry.expires_after_s)}`,
@@ -30,7 +36,7 @@ function entryRow(entry) {
     element("td", "",
       element("div", "payload", entry.verdict === "order" ? "" : entry.text),
       element("div", "facts", ...factsOf(facts)),
-      element("div", "warning", WARNINGS[entry.verdict] || "")));
+      element("div", "warning", WARNINGS[entry.verdict] || supersededIn(entry))));
 }
 
 const read = (start) => call(`v1/log?${start}&limit=${ENTRIES_SHOWN}&stale&record`);

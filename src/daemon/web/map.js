@@ -1,6 +1,6 @@
 // The map. Every unit is a dot on a canvas, and those that matter most in the view get a pin with their name.
 
-import { actionsOf, sideOf, wordFor } from "./kinds.js";
+import { isActuator, sideOf, wordFor } from "./buttons.js";
 import * as L from "./leaflet.js";
 import { byId, element } from "./page.js";
 import { nameOf } from "./roster.js";
@@ -57,12 +57,16 @@ export function startMap(onTap) {
 
 export function bringIntoView(units) {
   const places = units.filter(isPlaced).map(placeOf);
+  const before = hasFitted ? map.getCenter() : null;
   map.invalidateSize();
   if (places.length === 1 && hasFitted) {
     map.panInside(places[0], { padding: [60, 40], animate: false });
   } else if (places.length > 0) {
     map.fitBounds(L.latLngBounds(places), { padding: [30, 26], maxZoom: CLOSEST_FIT, animate: false });
     hasFitted = true;
+  }
+  if (hasFitted && !before?.equals(map.getCenter())) {
+    byId("map").dataset.means = map.getCenter();
   }
 }
 
@@ -146,7 +150,7 @@ function drawPins() {
   const isGrave = ({ unit, condition }) => unit.node === scene.chosen || condition.tone === "bad";
   const matters = (item) => isGrave(item) || item.condition.phrase || scene.links.cutsOff.has(item.unit.node);
   const inView = [...scene.items.filter(({ unit }) => unit.node === scene.chosen), ...scene.items]
-    .filter((item) => (matters(item) || actionsOf(item.unit)) && !scene.isDimmed(item.unit))
+    .filter((item) => (matters(item) || isActuator(item.unit)) && !scene.isDimmed(item.unit))
     .map((item) => ({ item, at: map.latLngToContainerPoint(placeOf(item.unit)) })).filter(({ at }) => view.contains(at));
   const wanted = inView.filter(({ item }) => inView.length <= PINS_MAX || matters(item));
   const placed = new Set();

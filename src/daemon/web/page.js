@@ -12,13 +12,35 @@ export class Refusal extends Error {
   }
 }
 
+let clock = null; // the node's, as it read between two times of this browser's
+
+// Between which readings of the node's clock a moment lay, as the option `given` has it. Two clocks drift apart.
+export function readingsAt(time) {
+  const { boot, ms, askedAt, answeredAt } = clock;
+  const earliest = Math.floor(ms + (time - answeredAt) - Math.abs(time - answeredAt) / 1000);
+  const latest = Math.ceil(ms + 1 + (time - askedAt) + Math.abs(time - askedAt) / 1000);
+  return `${boot}.${earliest}..${boot}.${latest}`;
+}
+
+export const isOfThisBoot = (readings) => Boolean(readings?.startsWith(`${clock.boot}.`));
+
+// The status comes often and quickly, so it gives the closest reading.
+function readClock(path, response, askedAt) {
+  const [boot, ms] = response.headers?.get("Emberline-Clock")?.split(".") || [];
+  if (boot && (path === "v1/status" || boot !== clock?.boot) && askedAt <= Date.now()) {
+    clock = { boot, ms: Number(ms), askedAt, answeredAt: Date.now() };
+  }
+}
+
 // Gives the answer's lines, parsed.
 export async function call(path, options = {}, patienceMs = PATIENCE_MS) {
+  const askedAt = Date.now();
   const response = await fetch(path, {
     ...options,
     headers: { Authorization: `Bearer ${sessionStorage.getItem("token")}`, "Emberline-Page": location.origin },
     signal: AbortSignal.timeout(patienceMs),
   });
+  readClock(path, response, askedAt);
   const lines = (await response.text()).split("\n").filter(Boolean).map((line) => JSON.parse(line));
   if (!response.ok) {
     // A proxy answers for a node that it has lost, and knows nothing of the request's fate.
@@ -34,6 +56,18 @@ export function element(tag, className, ...children) {
   made.append(...children.filter((child) => child !== ""));
   return made;
 }
+
+// `means` is whatever it acts on, beyond its value: see taps.js.
+export function button(className, value, means, ...children) {
+  const made = Object.assign(element("button", className, ...children), { value });
+  made.dataset.means = means;
+  return made;
+}
+
+export const onButton = (id, act) => byId(id).addEventListener("click", (tap) => {
+  const pressed = tap.target.closest("button");
+  return pressed && act(pressed, tap);
+});
 
 function patch(old, next) {
   const olds = [...old.childNodes];

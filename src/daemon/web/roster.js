@@ -9,8 +9,8 @@ let hasLoaded = false;
 
 export const nameOf = (node) => names.get(node) || `node ${node}`;
 
-// A receipt or an event keeps the name of its time, which may be another unit's by now.
-export const nameThen = ({ name, target, node }) => name || nameOf(target ?? node);
+// A receipt keeps the name of its time, which may be another unit's by now.
+export const nameThen = ({ name, target }) => name || nameOf(target);
 
 export const folded = (name) => name.normalize("NFKC").toLowerCase().split(/[\s_-]/).filter(Boolean).join("-");
 export const mayBeName = (text) => !hasLoaded || [...names.values()].some((name) => folded(name) === folded(text));
@@ -42,10 +42,13 @@ export function forgetRoster() {
   loading = null;
 }
 
-// Of a command or an entry.
-export function addressOf({ zone, subject, zone_except: except = [], receipts, targets }) {
-  const but = except.length > 0 ? ` except ${except.map(nameOf).join(", ")}` : "";
-  const named = targets?.map((target) => receipts?.find((each) => each.target === target) || { target }) || receipts;
-  const units = zone ? `zone:${zone}${but}` : named.map(nameThen).join(", ");
-  return [units && `to ${units}`, subject && `about ${subject}`];
+// An entry has the names of its time too.
+export const nameIn = (entry, node) => entry.names?.[node] || `node ${node}`;
+
+// Of a command or an entry. Only units that it is superseded at are missing from an entry's `targets`.
+export function addressOf(it) {
+  const but = it.zone_except?.length > 0 ? ` except ${it.zone_except.map((node) => nameIn(it, node)).join(", ")}` : "";
+  const named = it.targets ? [...it.targets, ...it.superseded_at || []].map((node) => nameIn(it, node)) : it.receipts.map(nameThen);
+  const units = it.zone ? `zone:${it.zone}${but}` : named.join(", ");
+  return [units && `to ${units}`, it.subject && `about ${it.subject}`];
 }

@@ -3,11 +3,12 @@
 // A row is one command for ever. It has a `press` if it was sent from this page, and a `command` once the
 // console has told of it. If the console then loses it, the row keeps its last state, and `isLost`.
 
-import { Refusal, call } from "./page.js";
+import { Refusal, call, isOfThisBoot, readingsAt } from "./page.js";
 
 export const NEWEST_SHOWN = 20;
 export const OLDER_SHOWN = 100;
 const LOOKS_PER_TURN = 5;
+const JOB_PATIENCE_MS = 75000; // beyond the console's own wait
 
 let rows = JSON.parse(sessionStorage.getItem("rows")) || [];
 const inFlight = new Set();
@@ -37,7 +38,7 @@ function take(command) {
   return Object.assign(row, { command, isLost: false, refusal: null });
 }
 
-const randomWord = () => crypto.getRandomValues(new Uint32Array(1))[0];
+export const randomWord = () => crypto.getRandomValues(new Uint32Array(1))[0];
 const hex = (number, digits) => number.toString(16).padStart(digits, "0").slice(-digits);
 
 function crc32(text) {
@@ -51,6 +52,10 @@ function crc32(text) {
   return ~sum >>> 0;
 }
 
+// The option with which the console refuses a command that would go to other units. Their ids might not fit.
+export const expecting = (units) =>
+  ({ expect_targets: `crc32:${hex(crc32(units.map(({ node }) => node).sort((one, other) => one - other).join()), 8)}` });
+
 // All tabs share this clock, and it never goes back.
 function readKeyClock() {
   try {
@@ -63,23 +68,33 @@ function readKeyClock() {
   }
 }
 
-// A UUID that tells when the command was given, as core/service/command/key_date.h has it.
+// A token: a UUID that names this browser as the giver, and has a rising count.
 function newKey(query, text) {
   const options = new URLSearchParams(query);
   const isUrgent = ["", "true"].includes(options.get("urgent"));
   const { clock, ms } = readKeyClock();
   const digits = hex(clock, 8) + hex(ms, 11) + hex(randomWord(), 7);
-  const checksum = crc32(`${digits} ${Number(isUrgent)} ${options.get("targets") ?? ""} ${text}`);
+  const checksum = crc32(`${digits} ${Number(isUrgent)} ${text}`);
   return digits.replace(/^(.{8})(.{4})(.{3})(.{3})/, "$1-$2-8$3-8$4-") + hex(checksum, 4);
+}
+
+// While the console runs on, all tries have the first one's readings, whatever is done to this browser's clock.
+// After that it takes that clock to convert them, and one that has gone back gives no start.
+function givenOf(press) {
+  if (!isOfThisBoot(press.given)) {
+    press.given = press.time <= Date.now() ? readingsAt(press.time) : null;
+  }
+  return press.given ? `&given=${press.given}` : "";
 }
 
 // Gives the console's reason if it refused this try. With no answer, the row stays as it is.
 async function post(row, isFirstTry) {
   const { key, query, text } = row.press;
+  const send = () => call(`v1/commands?${query}&wait=queued&retry_key=${key}&first_try=${isFirstTry}${givenOf(row.press)}`, { method: "POST", body: text });
   let command = null;
   inFlight.add(row);
   try {
-    [command] = await call(`v1/commands?${query}&wait=queued&retry_key=${key}&first_try=${isFirstTry}`, { method: "POST", body: text });
+    [command] = await send().catch((error) => (error.answer?.error === "other_clock" ? send() : Promise.reject(error)));
   } catch (error) {
     if (error instanceof Refusal && !error.answer.ticket) {
       return error.message;
@@ -94,10 +109,22 @@ async function post(row, isFirstTry) {
   return null;
 }
 
+// Asks for a job whose commands the console makes. Gives its answer, or throws words for the crew.
+export async function askForJob(path, options) {
+  const { clock, ms } = readKeyClock();
+  const query = new URLSearchParams({ ...options, given: readingsAt(Date.now()), giver: `${clock}.${ms}` });
+  try {
+    return (await call(`${path}?${query}`, { method: "POST" }, JOB_PATIENCE_MS))[0];
+  } catch (error) {
+    throw new Error(error instanceof Refusal ? error.message : "The console did not answer, so it may or may not have gone out.");
+  }
+}
+
 // Every press is a new command. Gives the reason if it was refused, and then leaves no row.
 export async function sendNew(query, text) {
   const row = { press: { key: newKey(query, text), query: String(query), text, time: Date.now() } };
   rows.unshift(row);
+  givenOf(row.press);
   keepRows();
   const refusal = await post(row, true);
   keepRows((each) => each !== row || !refusal || row.command);

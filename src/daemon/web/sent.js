@@ -1,11 +1,12 @@
 // The list of this console's commands: the newest, and older ones that are still open or have gone wrong.
 
-import { ask, watchButtons } from "./ask.js";
+import { ask } from "./ask.js";
 import { element, factsOf, show, spanOf, timeOfDay } from "./page.js";
 import { addressOf } from "./roster.js";
 import { NEWEST_SHOWN, OLDER_SHOWN, allRows, isInFlight, keepRows, refreshRows, tryAgain } from "./rows.js";
+import { mayHaveMissed } from "./taps.js";
 
-export const UNDER_WAY = ["saving", "queued", "pending"];
+const UNDER_WAY = ["saving", "queued", "pending"];
 
 let presentPause = null;
 let hasDroppedSome = false;
@@ -25,7 +26,7 @@ function stateOf(command) {
     [command.verdict === "overridden", "overridden", "bad"],
     [command.verdict === "forged", "revoked", "bad"],
     [has("failed"), "failed", "bad"],
-    [has("cancelled"), "partly cancelled", "bad"],
+    [has("cancelled"), "overtaken", "bad"],
     [has("disputed"), "disputed", "bad"],
     [command.confirmed, "confirmed", "good"],
     [has("unknown"), "no word", "wait"],
@@ -63,7 +64,7 @@ function reasonFor({ command, obstacle, isLost }, pause) {
   return command.state in usual ? (pause ? pause.reason : usual[command.state]) + mayBeLate : "";
 }
 
-// Orders and lists of cancelled keys begin with this mark, and are no text.
+// Orders begin with this mark, and are no text.
 export const isForTheMesh = (command) => atob(command.payload_base64).startsWith("\xff\x00order\xe7");
 
 // A console that has lost the first try knows only the retry's time.
@@ -87,7 +88,9 @@ function factsOfPress({ time, query }) {
 }
 
 export function retryButton(press) {
-  return Object.assign(element("button", "again", "Send it now, unless it went out"), { value: press.key });
+  const button = Object.assign(element("button", "again", "Try again, unless it went out"), { value: press.key });
+  button.dataset.sends = "";
+  return button;
 }
 
 function doubtAbout(row) {
@@ -141,15 +144,14 @@ export async function refreshSent(status) {
   }
 }
 
-const areRetriesSteady = watchButtons("button.again");
-
 function askToRetry(key) {
   const text = allRows().find(({ press }) => press?.key === key)?.press.text;
   return ask(["Send “", element("bdi", "", text), "” again?"], "Send");
 }
 
-export async function onClickInList(target, isTap) {
-  if (target.matches("button.again") && (!isTap || areRetriesSteady() || await askToRetry(target.value))) {
+export async function onClickInList(tap) {
+  const { target } = tap;
+  if (target.matches("button.again") && (!mayHaveMissed(tap) || await askToRetry(target.value))) {
     const answer = tryAgain(target.value);
     showSent();
     await answer;

@@ -1,7 +1,6 @@
 // The page's copy of the table of units. Reading it makes the console ask the field, so it is read only
 // while somebody looks.
 
-import { actionsOf } from "./kinds.js";
 import { call } from "./page.js";
 
 const GAP_IDLE_MS = 3000;
@@ -28,9 +27,8 @@ export const isTableFresh = () =>
   Boolean(table) && !failure && Math.abs(Date.now() - table.at) < LATE_MS + (2 + REST_PER_WORK) * table.took;
 export const ageNow = (unit, age) => (age === null ? null : age + Math.max(0, Date.now() - unit.askedAt) / 1000);
 
-// The command that this unit should have obeyed: null if it has none, and undefined if the console cannot tell.
-export const wantedOf = (unit) => unit.wanted || (unit.wanted_known || !actionsOf(unit) ? null : undefined);
-export const isFromElsewhere = (command) => Boolean(command.console) && command.console !== table?.console;
+// A receipt may be newer than its answer to the census.
+export const lastHeardS = (unit) => ageNow(unit, Math.min(unit.heard_age_s, unit.state_age_s ?? Infinity));
 
 async function read(query) {
   const askedAt = Date.now();
@@ -41,7 +39,7 @@ async function read(query) {
 async function readTable(status) {
   const at = Date.now();
   units = new Map(await read(""));
-  table = { at, took: Date.now() - at, through: status.delivered, console: status.node };
+  table = { at, took: Date.now() - at, through: status.delivered };
   labels = JSON.stringify(allUnits().map((unit) => [unit.node, unit.name, unit.zones]));
   zones = new Map();
   for (const unit of units.values()) {

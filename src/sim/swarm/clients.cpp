@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "core/service/command/countermand.h"
 #include "core/service/console/tagging.h"
 #include "sim/swarm/draw.h"
 #include "sim/swarm/plot.h"
@@ -86,21 +85,6 @@ std::set<LogIndex> RetryingClients::indexes_told(const Command& command, const s
     return indexes;
 }
 
-TriedCommand RetryingClients::history_of(const Command& command, const std::vector<Entry>& log) const {
-    TriedCommand history{command.submission.urgent, command.submission.targets};
-    for (const auto& [label, logged] : command.tries) {
-        if (const Mesh::Submitted& given = mesh_.submitted().at(label);
-            !given.refusal && !given.is_repeated) {
-            history.tries.push_back({given.console, label, given.at, logged, given.lost_at});
-        }
-    }
-    const TryTag tag = tag_of(command.submission, command.home, 0);
-    const auto first = std::ranges::find_if(
-        log, [&](const Entry& entry) { return is_try_of(tag, entry) && entry.verdict != Verdict::repeat; });
-    history.index = first != log.end() ? std::optional{first->index} : std::nullopt;
-    return history;
-}
-
 std::optional<std::string> RetryingClients::find_fault(std::vector<NodeId> nodes) {
     std::erase_if(nodes, [this](NodeId node) { return !mesh_.host(node).is_running(); });
     if (commands_.empty() || nodes.empty()) {
@@ -129,21 +113,19 @@ std::optional<std::string> RetryingClients::find_fault_of(const Command& command
                                                           const std::vector<NodeId>& nodes) {
     const Submission& submission = command.submission;
     const TryTag tag = tag_of(submission, command.home, 0);
-    const TryMark mark = mark_of(tag, submission.payload);
     std::optional<LogIndex> first;
-    bool may_be_cancelled = false;
     for (const Entry& entry : log) {
-        may_be_cancelled = may_be_cancelled || std::ranges::count(countermand_in(entry).overtaken, mark) > 0;
         if (!is_try_of(tag, entry)) {
+            continue;
+        }
+        // A unit cannot check the MAC of a first try that went to its predecessor.
+        if (first && entry.verdict == Verdict::unknown &&
+            mesh_.host(nodes.back()).agreement().may_be_void(log.at(*first - 1), nodes.back())) {
             continue;
         }
         const bool is_repeat = entry.verdict == Verdict::repeat;
         has_seen_repeat_ = has_seen_repeat_ || is_repeat;
-        const auto yields_to = [&](const Command& other) {
-            return may_yield(entry, history_of(command, log), history_of(other, log));
-        };
-        if (entry.repeat_of != first ||
-            (is_repeat && !first && !may_be_cancelled && std::ranges::none_of(commands_, yields_to))) {
+        if (entry.repeat_of != first || (is_repeat && !first)) {
             return fmt::format("key {} first counts at {}, and entry {} is {} a repeat of {}",
                                submission.retry_key, first.value_or(0), entry.index,
                                is_repeat ? "called" : "not", entry.repeat_of.value_or(0));

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "sim/mesh.h"
-#include "sim/swarm/yielding.h"
 
 namespace emberline {
 
@@ -32,7 +31,6 @@ private:
     [[nodiscard]] std::optional<std::string> find_fault_of(const Command& command,
                                                            const std::vector<Entry>& log,
                                                            const std::vector<NodeId>& nodes);
-    [[nodiscard]] TriedCommand history_of(const Command& command, const std::vector<Entry>& log) const;
     // The indexes that the consoles of its tries give it.
     [[nodiscard]] std::set<LogIndex> indexes_told(const Command& command, const std::vector<NodeId>& nodes);
 

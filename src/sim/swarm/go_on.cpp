@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 
-#include "core/replica/order/order_status.h"
+#include <utility>
+
+#include "core/replica/order/history_rules.h"
 #include "sim/progress.h"
 #include "sim/swarm/draw.h"
 #include "sim/swarm/plot_field.h"
@@ -11,6 +13,22 @@
 namespace emberline {
 
 using namespace std::chrono_literals;
+
+namespace {
+
+// It has delivered more than a history that it has met, and says so, though that has halted nobody.
+bool asks_to_be_emptied(const NodeStatus& status) {
+    const auto has_less = [&](const History& other) {
+        return is_later(other, status.history.own) &&
+               shared_length(status.history.own, other) < status.delivered;
+    };
+    const auto says_so = [](const std::string& alarm) {
+        return alarm.find("lacks this unit's entries") != std::string::npos;
+    };
+    return std::ranges::any_of(status.history.met, has_less) && std::ranges::any_of(status.alarms, says_so);
+}
+
+}  // namespace
 
 void add_orders_to_go_on(Random& random, Plot& plot) {
     Scenario& scenario = plot.scenario;
@@ -37,6 +55,7 @@ void GoOnOperator::misjudge_at(NodeId node) {
 std::vector<NodeId> GoOnOperator::destroy_voters(Duration limit) {
     const NodeId console = mesh_.nodes().front();
     std::vector<NodeId> voters = mesh_.status(console).voters;
+    seats_ = voters.size();
     shuffle(random_, voters);
     voters.resize(random_.chance(0.3) ? voters.size() : draw_count(random_, 1, voters.size()));
     std::vector<NodeId> gone;
@@ -46,10 +65,6 @@ std::vector<NodeId> GoOnOperator::destroy_voters(Duration limit) {
             !holds_together_without(plot_.scenario, gone)) {
             gone.pop_back();
             continue;
-        }
-        if (mesh_.host(voter).is_up() &&
-            is_left_behind(mesh_.status(console).view, mesh_.status(voter).view)) {
-            views_apart_.insert(mesh_.status(voter).view);
         }
         watch_.say(voter, "is destroyed");
         mesh_.crash(voter);
@@ -67,7 +82,7 @@ std::vector<NodeId> GoOnOperator::destroy_voters(Duration limit) {
         watch_.say(console, fmt::format("is told to go on from view {}", status.view));
         watch_.reach(Branch::voters_destroyed,
                      2 * std::ranges::count_if(status.voters, is_gone) >= std::ssize(status.voters));
-        office_.order_to_go_on(console, gone);
+        office_.go_on(console, gone);
     }
     return mesh_.running();
 }
@@ -79,33 +94,12 @@ void GoOnOperator::start_empty(NodeId node) {
     mesh_.boot(node);
 }
 
-// Each side was told to go on without the other, and this one drew the higher view, so it cannot move back.
-bool GoOnOperator::has_gone_on_apart(NodeId node) {
-    const NodeStatus status = mesh_.status(node);
-    const ViewNumber of_mesh = mesh_.status(mesh_.nodes().front()).view;
-    return status.view > of_mesh && are_of_two_histories(status.view, of_mesh) &&
-           std::ranges::count(status.alarms, describe(Alarm::split)) > 0;
-}
-
-// The manual has the whole of the wrong side emptied, though some of it may have yet to raise the alarm.
-std::vector<NodeId> GoOnOperator::to_be_emptied() {
-    const auto is_alarmed = [&](NodeId node) {
-        return find_breach(mesh_, {node}) || has_gone_on_apart(node);
-    };
-    const auto is_in = [&](ViewNumber view, NodeId node) {
-        return !are_of_two_histories(view, mesh_.status(node).view);
-    };
-    const auto is_on_alarmed_side = [&](NodeId node) {
-        return std::ranges::any_of(views_apart_, [&](ViewNumber view) {
-            return is_in(view, node) && std::ranges::any_of(destroyed_, [&](NodeId other) {
-                       return is_in(view, other) && is_alarmed(other);
-                   });
-        });
-    };
-    std::vector<NodeId> nodes;
-    std::ranges::copy_if(destroyed_, std::back_inserter(nodes),
-                         [&](NodeId node) { return is_alarmed(node) || is_on_alarmed_side(node); });
-    return nodes;
+void GoOnOperator::let_voters_return() {
+    for (const auto& [voter, gap] : std::exchange(returns_, {})) {
+        watch_.say(voter, "is found");
+        mesh_.boot(voter);
+        mesh_.run_for(gap);
+    }
 }
 
 std::optional<std::string> GoOnOperator::bring_back_voters(Duration limit,
@@ -113,26 +107,44 @@ std::optional<std::string> GoOnOperator::bring_back_voters(Duration limit,
     if (destroyed_.empty()) {
         return std::nullopt;
     }
-    const ViewNumber of_mesh = mesh_.status(mesh_.nodes().front()).view;
-    std::erase_if(views_apart_, [&](ViewNumber view) { return !are_of_two_histories(view, of_mesh); });
+    std::size_t disks = 0;
     for (const NodeId voter : destroyed_) {
-        watch_.say(voter, "is found");
-        random_.chance(0.4) ? start_empty(voter) : mesh_.boot(voter);
-        for (const ViewNumber view : views_apart_) {
-            mesh_.host(voter).expect_other_history(view);
+        if (random_.chance(0.4)) {
+            watch_.say(voter, "is emptied");
+            mesh_.act(ActionKind::wipe_disk, voter);
+        } else {
+            ++disks;
         }
-        mesh_.run_for(random_.between(0s, 5s));
+        returns_.push_back({voter, random_.between(0s, 5s)});
     }
+    const History went_on = mesh_.status(mesh_.nodes().front()).history.own;
+    if (went_on.name != 0 && !outweighs(went_on, History{}) && 2 * disks > seats_) {
+        return std::nullopt;
+    }
+    let_voters_return();
     mesh_.run_for(60s);
     // A unit of another founding shuns its neighbours at once, but halts only after 70 s of that.
     if (std::ranges::any_of(
             destroyed_, [this](NodeId voter) { return !mesh_.status(voter).transport.shunned.empty(); })) {
         mesh_.run_for(30s);
     }
-    for (const NodeId voter : to_be_emptied()) {
-        start_empty(voter);
+    const auto empty_the_alarmed = [this] {
+        std::vector<NodeId> alarmed = destroyed_;
+        std::erase_if(alarmed, [this](NodeId voter) {
+            return !find_breach(mesh_, {voter}) && !asks_to_be_emptied(mesh_.status(voter));
+        });
+        std::ranges::for_each(alarmed, [this](NodeId voter) { start_empty(voter); });
+        return !alarmed.empty();
+    };
+    empty_the_alarmed();
+    std::optional<std::string> problem = demand_progress(mesh_, mesh_.running(), limit, forgetful);
+    // A history that counted few units halts nobody, so a unit raises its alarm only once a neighbour is in
+    // it.
+    for (std::size_t round = 1;
+         problem && !outweighs(went_on, History{}) && round < destroyed_.size() && empty_the_alarmed();
+         ++round) {
+        problem = demand_progress(mesh_, mesh_.running(), limit, forgetful);
     }
-    const std::optional<std::string> problem = demand_progress(mesh_, mesh_.running(), limit, forgetful);
     return problem ? problem : find_breach(mesh_, mesh_.running());
 }
 
@@ -146,8 +158,9 @@ std::optional<std::string> GoOnOperator::interrupt_an_order(Duration limit,
     const auto is_seated = [this](NodeId node) {
         return mesh_.host(node).is_running() && mesh_.status(node).voter;
     };
-    if (mesh_.host(relay).config().role == Role::console ||
-        !holds_together_without(plot_.scenario, {relay}) ||
+    std::vector<NodeId> away = mesh_.nodes();
+    std::erase_if(away, [&](NodeId node) { return node != relay && mesh_.host(node).is_running(); });
+    if (mesh_.host(relay).config().role == Role::console || !holds_together_without(plot_.scenario, away) ||
         2 * std::ranges::count_if(gone, is_seated) <= std::ssize(status.voters)) {
         return std::nullopt;
     }

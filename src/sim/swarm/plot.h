@@ -27,12 +27,13 @@ enum class TwistKind : std::uint8_t {
     swap_unit,        // at once, for one with an enrolment and an empty disk
     named_command,    // to a zone, or to a unit by its name
     rival_plan,       // of random slots, as if that node had planned
+    give,             // a command to the gates, which is carried to that console or to others
 };
-inline constexpr std::array<std::string_view, 19> twist_names{
+inline constexpr std::array<std::string_view, 20> twist_names{
     "blank_twin", "copied_twin",   "twin_stops",      "damage_entry",  "damage_record",
     "replay",     "rich_command",  "sign_off_or_on",  "keyed_command", "retry",
     "revoke",     "resend_orders", "replace_console", "go_on",         "relabel",
-    "retire",     "swap_unit",     "named_command",   "rival_plan"};
+    "retire",     "swap_unit",     "named_command",   "rival_plan",    "give"};
 
 struct Twist {
     TrueTime at{};
@@ -50,7 +51,7 @@ struct Plot {
     std::vector<NodeId> first_voters;  // the founders that view 1 seats, if they answer in time
 
     Caps caps;
-    Past past;
+    EarlierUse past;
     std::vector<Spare> spares;
     std::vector<Twist> twists;  // in time order
     // Wipes ignore the voters' limits, and nothing is rolled back. Order must hold; progress need not.

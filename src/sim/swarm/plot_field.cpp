@@ -66,8 +66,8 @@ std::vector<Point> places_of(std::string_view layout, std::size_t nodes) {
     if (layout == "line") {
         return line_of(std::min(nodes, line_nodes_max));
     }
-    if (layout == "ribbon") {
-        return ribbon_of(nodes);
+    if (layout == "ribbon" || layout == "band") {
+        return ribbon_of(nodes, layout == "band" ? 2 : 3);
     }
     if (layout == "bridge") {
         return bridge_between(std::max<std::size_t>(nodes / 2, 1));
@@ -97,12 +97,12 @@ bool holds_together_without(Scenario scenario, std::vector<NodeId> gone) {
     return has_console;
 }
 
-Plot draw_field(Random& random, std::size_t nodes, bool is_ribbon, Duration duration) {
+Plot draw_field(Random& random, std::size_t nodes, std::string_view layout, Duration duration) {
     constexpr std::array<std::string_view, 7> layouts{"grid",    "line", "yard",   "bridge",
                                                       "scatter", "sinr", "one-way"};
-    const bool large = !is_ribbon && nodes > odd_layout_nodes_max;
-    Plot plot{.layout = "ribbon"};
-    if (!is_ribbon) {
+    const bool large = layout.empty() && nodes > odd_layout_nodes_max;
+    Plot plot{.layout = std::string{layout}};
+    if (layout.empty()) {
         plot.layout = large ? layouts[0] : draw_one(random, layouts);
     }
     std::vector<Point> places = places_of(plot.layout, nodes);

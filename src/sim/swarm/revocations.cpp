@@ -96,9 +96,12 @@ void Revocations::replace(NodeId console) {
 
 void Revocations::check_keys() {
     for (const NodeId node : office_.history().orders.empty() ? std::vector<NodeId>{} : mesh_.running()) {
-        const KeyInUse now{mesh_.status(node).revocation.key, mesh_.host(node).boots()};
+        const NodeStatus status = mesh_.status(node);
+        const KeyInUse now{status.revocation.key, mesh_.host(node).boots(), !status.installed};
         const KeyInUse before = std::exchange(keys_[node], now);
-        require(now.boot != before.boot || now.number >= before.number,
+        const bool is_back_at_start = before.is_on_trial && mesh_.delivered_count(node) == 0 &&
+                                      now.number == mesh_.host(node).config().orders.key_number;
+        require(now.boot != before.boot || now.number >= before.number || is_back_at_start,
                 "a node never goes back to an older key");
         require(!shut_out_from_.contains(node) || now.number < shut_out_from_.at(node),
                 "a revoked unit gets no later key");

@@ -35,6 +35,7 @@ private:
     struct KeyInUse {
         KeyNumber number = 0;
         std::uint32_t boot = 0;
+        bool is_on_trial = false;  // it has started empty, and has seen no order work
     };
 
     Mesh& mesh_;

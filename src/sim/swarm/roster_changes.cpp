@@ -127,6 +127,9 @@ void RosterChanges::command_at(NodeId console) {
     const UnitLabel& unit = labels_.at(draw_unit(random_, labels_.size()));
     if (random_.chance(0.5)) {
         submission.zone = draw_one(random_, zone_names);
+        if (mesh_.submitted().size() % 2 == 0) {
+            submission.zone_shown_at = mesh_.host(console).node().roster().complete_at(submission.zone);
+        }
     } else if (random_.chance(0.6)) {
         submission.by_name = true;
         mesh_.call(console,

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sim/swarm/draw.h"
+#include "sim/swarm/givers.h"
 #include "sim/swarm/go_on.h"
 #include "sim/swarm/ip_links.h"
 #include "sim/swarm/plot.h"
@@ -16,11 +17,13 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::array<double, trait_names.size()> trait_odds{0.03, 0.06, 0.2, 0.12, 0.08, 0.25, 0.4, 0.15,
-                                                            0.25, 0.05, 0.1, 0.25, 0.2,  0.1,  0};
+constexpr std::array<double, trait_names.size()> trait_odds{
+    0.03, 0.06, 0.2, 0.12, 0.08, 0.25, 0.4, 0.15, 0.25, 0.05, 0.1, 0.25, 0.2, 0.1, 0.4, 0, 0.004};
 // Links change the whole run, so the seeds of known bugs, which are all below this, draw none.
 constexpr std::uint64_t first_linked_seed = 1'000'000'000;
 constexpr std::uint64_t first_planned_seed = 2'000'000'000;  // likewise
+constexpr std::uint64_t first_given_seed = 3'000'000'000;
+constexpr std::uint64_t first_swept_seed = 4'000'000'000;
 
 std::vector<NodeId> nodes_of(const Scenario& scenario, Role role) {
     std::vector<NodeId> ids;
@@ -92,7 +95,7 @@ std::uint64_t just_short_of_a_power(Random& random, std::size_t exponent_max, st
 }
 
 // The exponents stop short of the ends that docs/maintainers/limits.md gives for a mesh's life.
-Past draw_past(Random& random, const Scenario& scenario) {
+EarlierUse draw_past(Random& random, const Scenario& scenario) {
     const auto ticks = static_cast<std::uint64_t>((scenario.warmup + scenario.duration) / stamp_tick);
     return {.views = static_cast<ViewNumber>(just_short_of_a_power(random, 31, 6)),
             .stamp = static_cast<Stamp>(just_short_of_a_power(random, 39, ticks)),
@@ -277,7 +280,9 @@ Traits draw_traits(Random& random, std::uint64_t seed) {
     Traits traits;
     for (std::size_t trait = 0; trait < trait_odds.size(); ++trait) {
         if ((static_cast<Trait>(trait) == Trait::ip_links && seed < first_linked_seed) ||
-            (static_cast<Trait>(trait) == Trait::rival_plans && seed < first_planned_seed)) {
+            (static_cast<Trait>(trait) == Trait::rival_plans && seed < first_planned_seed) ||
+            (static_cast<Trait>(trait) == Trait::givers && seed < first_given_seed) ||
+            (static_cast<Trait>(trait) == Trait::sweeps && seed < first_swept_seed)) {
             continue;
         }
         // Traits that came later draw aside, so that the seeds of known bugs keep their plots.
@@ -291,7 +296,7 @@ Traits draw_traits(Random& random, std::uint64_t seed) {
 
 void apply_traits(Random& random, Plot& plot) {
     Scenario& scenario = plot.scenario;
-    if (plot.traits.has(Trait::collections)) {
+    if (plot.traits.has(Trait::collections) || plot.traits.has(Trait::sweeps)) {
         constexpr double commands_per_s_max = 3;
         keep_some_commands(random, scenario,
                            static_cast<std::size_t>(commands_per_s_max * to_seconds(scenario.duration)));
@@ -330,6 +335,8 @@ void apply_traits(Random& random, Plot& plot) {
     }
     if (plot.traits.has(Trait::roster_changes)) {
         add_roster_changes(random, plot);
+    } else if (plot.traits.has(Trait::givers)) {
+        add_givers(random, plot);
     }
     if (plot.traits.has(Trait::rival_plans)) {
         add_rival_plans(random, plot);

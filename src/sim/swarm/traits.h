@@ -25,12 +25,14 @@ enum class Trait : std::uint8_t {
     roster_changes,  // names and zones move, and units are swapped and retired, amid commands to them
     ip_links,        // they loop and flap, and some units have no other way to the field
     rival_plans,     // the planner dies, and slot plans that fit no field turn up anywhere
+    givers,          // they correct each other at two gates, through carriers that stall and retry
     copied_field,    // as copied_field.h has it. No seed draws it, and it rules the other traits out
+    sweeps,          // a band two abreast, and long enough for batons
 };
-inline constexpr std::array<std::string_view, 15> trait_names{
-    "collections", "long_outage",    "old_counters", "tight_caps",  "lost_seconds",
-    "retries",     "any_size",       "slow_disks",   "revocations", "go_on",
-    "clock_steps", "roster_changes", "ip_links",     "rival_plans", "copied_field"};
+inline constexpr std::array<std::string_view, 17> trait_names{
+    "collections", "long_outage", "old_counters", "tight_caps",   "lost_seconds", "retries",
+    "any_size",    "slow_disks",  "revocations",  "go_on",        "clock_steps",  "roster_changes",
+    "ip_links",    "rival_plans", "givers",       "copied_field", "sweeps"};
 
 class Traits {
 public:

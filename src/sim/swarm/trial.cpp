@@ -6,7 +6,9 @@
 #include "sim/swarm/clients.h"
 #include "sim/swarm/copied_field.h"
 #include "sim/swarm/draw.h"
+#include "sim/swarm/givers.h"
 #include "sim/swarm/go_on.h"
+#include "sim/swarm/rival_histories.h"
 #include "sim/swarm/rival_plans.h"
 #include "sim/swarm/roster_changes.h"
 
@@ -30,11 +32,14 @@ public:
                  plot_.spares}),
           watch_(mesh_, options, budget_, result),
           revocations_(plot_, mesh_, watch_),
-          go_on_(plot_, mesh_, watch_, Seed{seed}),
+          go_on_(plot_, mesh_, watch_, revocations_.office(), Seed{seed}),
           clients_(mesh_, Seed{seed + 1}),
           result_(result) {
         if (plot_.traits.has(Trait::roster_changes)) {
             roster_.emplace(plot_, mesh_, watch_, revocations_, Seed{seed + 1});
+        } else if (plot_.traits.has(Trait::givers)) {
+            givers_.emplace(plot_, mesh_, watch_, Seed{seed + 2},
+                            [this](NodeId node) { return afford(node, Staleness::wiped); });
         }
         mesh_.on_action = [this](const Action& action) { return allows(action); };
         mesh_.on_air = [this](const AirRecord& record) { overhear(record); };
@@ -58,6 +63,14 @@ public:
             if (roster_ && !result_.failure) {
                 roster_->check_senders();
             }
+            if (givers_ && !result_.failure &&
+                !result_.reached[static_cast<std::size_t>(Branch::too_many_wipes)]) {
+                givers_->check(revocations_.remaining());
+            }
+            if (plot_.traits.has(Trait::go_on) && !result_.failure && !past_limits_) {
+                RivalHistories{plot_, mesh_, watch_, revocations_.office(), random_.split()}.play(
+                    [this] { go_on_.let_voters_return(); });
+            }
         } catch (const std::exception& broken) {
             result_.failure = broken.what();
         }
@@ -66,7 +79,12 @@ public:
     }
 
 private:
-    void run_to(TrueTime time) { mesh_.run_for(time - mesh_.now()); }
+    void run_to(TrueTime time) {
+        if (givers_) {
+            givers_->run_to(time);
+        }
+        mesh_.run_for(time - mesh_.now());
+    }
 
     void heal() {
         if (past_limits_) {
@@ -199,14 +217,9 @@ private:
                 }
                 break;
             case TwistKind::rich_command:
-                if (host.is_running()) {
-                    mesh_.submit(twist.node, draw_rich_command(mesh_.delivered_count(twist.node)));
-                }
-                break;
             case TwistKind::keyed_command:
-                if (host.is_running()) {
-                    clients_.send(twist.node);
-                }
+            case TwistKind::give:
+                give_command(twist);
                 break;
             case TwistKind::retry:
                 played = host.is_running() && clients_.retry_at(twist.node);
@@ -239,6 +252,17 @@ private:
         }
         if (played) {
             watch_.say(host.config().id, twist_names.at(static_cast<std::size_t>(twist.kind)));
+        }
+    }
+
+    void give_command(const Twist& twist) {
+        const bool is_running = mesh_.host(twist.node).is_running();
+        if (twist.kind == TwistKind::give) {
+            givers_.value().give(twist.node);
+        } else if (is_running && twist.kind == TwistKind::keyed_command) {
+            clients_.send(twist.node);
+        } else if (is_running) {
+            mesh_.submit(twist.node, draw_rich_command(mesh_.delivered_count(twist.node)));
         }
     }
 
@@ -282,6 +306,7 @@ private:
     Revocations revocations_;
     GoOnOperator go_on_;
     std::optional<RosterChanges> roster_;
+    std::optional<Givers> givers_;
     RetryingClients clients_;
     TrialResult& result_;
     std::set<NodeId> forgetful_;

@@ -18,7 +18,7 @@ enum class Branch : std::uint8_t {
     command_restamped,
     command_in_doubt,
     command_expired,
-    command_cancelled,
+    command_superseded,
     command_overridden,
     command_refused,
     command_repeated,
@@ -44,17 +44,19 @@ enum class Branch : std::uint8_t {
     dated_across_a_step,
     unit_swapped,
     name_moved_first,
+    history_halted,
+    field_swept,
 };
-inline constexpr std::array<std::string_view, 33> branch_names{
+inline constexpr std::array<std::string_view, 35> branch_names{
     "forced_view_change", "second_proposal",  "voter_replaced",      "source_dropped",
-    "command_restamped",  "command_in_doubt", "command_expired",     "command_cancelled",
+    "command_restamped",  "command_in_doubt", "command_expired",     "command_superseded",
     "command_overridden", "command_refused",  "command_repeated",    "log_refilled",
     "disk_failing",       "crash_in_a_write", "every_node_down",     "voter_wiped",
     "voter_rolled_back",  "twin_booted",      "entry_damaged",       "records_damaged",
     "frame_replayed",     "too_many_wipes",   "unicast_collection",  "stamping_held_back",
     "key_changed",        "key_answered",     "voter_revoked",       "console_replaced",
     "voters_destroyed",   "read_as_expired",  "dated_across_a_step", "unit_swapped",
-    "name_moved_first"};
+    "name_moved_first",   "history_halted",   "field_swept"};
 
 struct TrialOptions {
     std::optional<std::size_t> nodes;  // otherwise the seed draws a small mesh

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/base/require.h"
 #include "core/wire/key_answer.h"
 
 namespace emberline {
@@ -99,6 +100,7 @@ void Watch::see_frame(const AirRecord& record) {
     const SimulatedHost& sender = mesh_.simulation().host(record.sender);
     if (sender.is_up()) {
         see_membership(sender.config().id, sender.order().membership());
+        reach(Branch::field_swept, record.purpose == Purpose::data && sender.order().is_wide());
     }
     if (mesh_.now() >= next_round_) {
         next_round_ = mesh_.now() + round_interval;
@@ -167,6 +169,7 @@ void Watch::see_node(NodeId node) {
         founding_.empty()) {
         budget_.close_founding();
     }
+    require(status.first_index <= 1 || node == late_starter_, "only a node that was told to starts late");
     check_ages(node, status.delivered);
     reach(Branch::log_refilled, status.entries_refilled > 0);
     reach(Branch::disk_failing, status.disk_failing);
@@ -211,7 +214,7 @@ void Watch::see_end() {
         reach(Branch::command_refused, command.refusal.has_value());
         reach(Branch::command_in_doubt, command.progress.state == CommandState::in_doubt);
         reach(Branch::command_expired, command.progress.state == CommandState::expired);
-        reach(Branch::command_cancelled, command.progress.state == CommandState::cancelled);
+        reach(Branch::command_superseded, !command.progress.superseded_by.empty());
     }
     const Agreement& agreement = mesh_.host(mesh_.nodes().front()).agreement();
     reach(Branch::command_overridden, std::ranges::count(agreement.verdicts(), Verdict::overridden) > 0);

@@ -7,6 +7,7 @@ import string
 import time
 import uuid
 from dataclasses import asdict, dataclass
+from pathlib import Path
 
 from .. import api
 from ..plan import name_of
@@ -15,6 +16,7 @@ from ..senders import SETTLED, WAIT_S
 from .site import ZONES, Site
 
 ACTIONS = {"gate": ("open", "close"), "siren": ("sound", "stop")}
+BOOT = Path("/proc/sys/kernel/random/boot_id").read_text().strip()  # The consoles run on this machine.
 SIZES = (0, 200, 200, 400)  # They are signed, have a MAC for each target, or take two frames.
 
 
@@ -30,20 +32,20 @@ class Order:
     roams: bool = False  # Its tries go to any console, even before one has accepted it.
 
     def payload(self) -> bytes:
-        """In plain text, any word after "sound" would be taken for a start time."""
-        action, text = self.command.split()[0], f"{self.command}|".ljust(self.size, ".")
-        return (json.dumps({"action": action, "name": text}) if action in ACTIONS["siren"] else text).encode()
+        action, text = self.command.split()[0], f"{self.command}|".ljust(self.size - len("close: "), ".")
+        return (json.dumps({"action": action, "name": text}) if action in ACTIONS["siren"] else
+                f'{action}:"{text}').encode()
 
 
 class Crew:
     def __init__(self, site: Site) -> None:
         self.orders: dict[str, Order] = {}
         self.states: dict[str, str] = {}
+        self._given: dict[str, int] = {}
         self._site = site
         self._letters = itertools.product(string.ascii_lowercase, repeat=3)
 
     def name(self, action: str) -> str:
-        """It has no digit, which could be taken for a start time."""
         return f"{action} {''.join(next(self._letters))}"
 
     def draw(self, chance: random.Random) -> Order:
@@ -61,22 +63,22 @@ class Crew:
         address = part.reach(console)
         if is_first:
             self.orders[order.command] = order
-            part.recorder.write("command", **asdict(order))
+            self._given[order.command] = time.clock_gettime_ns(time.CLOCK_BOOTTIME) // 10**6
+            part.recorder.write("command", **asdict(order), given_ms=self._given[order.command])
         targets = [f"zone:{zone}" for zone in order.zones]
         targets += [name_of(one) if one % 2 else str(one) for one in order.units]
-        began = time.time()
+        began, given = time.time(), self._given[order.command]
         status, body = api.request(
             address, "/v1/commands", order.payload(), targets=",".join(targets),
             retry_key=uuid.uuid5(uuid.NAMESPACE_OID, order.command), first_try=str(is_first).lower(),
             urgent=str(order.urgent).lower(), expiry_s=order.expiry_s or "never", wait=wait, timeout_s=WAIT_S,
+            given=f"{BOOT}.{given}..{BOOT}.{given + 1}", giver=f"{order.console}.{given}",
         )
         part.recorder.write("answer", command=order.command, node=console, began=began, status=status, body=body)
         return status, body
 
     def see_through(self, order: Order, console: int) -> None:
         chance = self._site.part.settings.chance(order.command)
-        if order.urgent and order.command not in self.orders:
-            self.ask(order, console, "queued")  # This dates it.
         while True:
             status, body = self.ask(order, console, "confirmed")
             if body.get("state") in SETTLED or status == 400:
@@ -91,7 +93,7 @@ class Crew:
 
     def retry(self, chance: random.Random, count: int) -> None:
         """An accepted command may be retried anywhere. One that was given up stays so only at its own console."""
-        names = sorted(name for name, state in self.states.items() if state in ("accepted", "expired", "cancelled"))
+        names = sorted(name for name, state in self.states.items() if state in ("accepted", "expired"))
         threads = []
         for order in map(self.orders.__getitem__, chance.sample(names, min(count, len(names)))):
             console = chance.choice(self._site.consoles) if self.states[order.command] == "accepted" else order.console

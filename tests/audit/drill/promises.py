@@ -1,12 +1,14 @@
 """What gates and sirens must do, judged from the drill's record alone."""
 
 from collections import Counter, defaultdict
-from itertools import pairwise
+from itertools import combinations, pairwise
 from typing import Callable
 
 from ..log_promises import Findings
 from ..record import Event
 from .crew import ACTIONS
+
+DOUBT_TICKS = 16
 
 
 class Past:
@@ -20,6 +22,12 @@ class Past:
         self.places = {entry["command"]: entry["index"] for entry in reversed(self.log) if entry["verdict"] != "repeat"}
         self.end = self.all["log"][-1]["t"] if self.log else 0
         self.queued = {one["command"]: one["t"] for one in reversed(self.all["answer"]) if "ticket" in one["body"]}
+
+    def is_surely_later(self, one: Event, other: Event) -> bool:
+        """By the spans that the log has for the two commands."""
+        spans = {entry["command"]: entry["span"] for entry in reversed(self.log)}
+        start, end = spans.get(one["command"], {}).get("start"), spans.get(other["command"], {}).get("end")
+        return start is not None and end is not None and bool(start > end + DOUBT_TICKS)
 
     def moves(self, node: int, before: float) -> list[Event]:
         return [move for move in self.all["move"] if move["node"] == node and move["t"] < before]
@@ -70,18 +78,14 @@ def a_gate_ends_where_it_was_told(past: Past) -> Findings:
 
 
 def a_command_reaches_whom_it_names(past: Past) -> Findings:
-    """An urgent command of its scene may have taken a target away, unless that was given after its acceptance."""
     for rest in past.all["rest"]:
-        node, named = rest["node"], {entry["command"] for entry in rest["entries"]}
+        node, named = rest["node"], {entry["command"] for entry in rest["entries"]} | set(rest["superseded"])
         meant = {name: [any(row["node"] == node for row in rows) for rows in past.meanings(command)]
                  for name, command in past.commands.items() if command["scene"] == rest["scene"]}
-        urgent = [past.commands[name] for name in meant if past.commands[name]["urgent"] and any(meant[name])]
         for entry in past.log:
             if (name := entry["command"]) not in meant or entry["verdict"] not in ("applies", "unproven"):
                 continue
-            accepted = [answer["t"] for answer in past.answers(name) if is_accepted(answer)]
-            may_yield = any(one["command"] != name and all(one["t"] < t for t in accepted) for one in urgent)
-            is_right = any(meant[name]) if name in named else may_yield or not all(meant[name])
+            is_right = any(meant[name]) if name in named else not all(meant[name])
             yield None if is_right else f"{name} {'reached' if name in named else 'missed'} unit {node}"
 
 
@@ -131,40 +135,48 @@ def accepted_keeps_its_index(past: Past) -> Findings:
     for answer in past.all["answer"]:
         if is_accepted(answer) and answer["t"] < past.end and answer["body"]["index"] is not None:
             told, place = answer["body"]["index"], past.places.get(answer["command"])
-            if place is None and answer["body"]["verdict"] == "overridden":  # A try of a cancelled command.
-                place = next((entry["index"] for entry in past.log
-                              if (entry["index"], entry["command"]) == (told, answer["command"])), None)
             yield None if told == place else f"{answer['command']} was accepted at {told}, and is at {place}"
 
 
 def given_up_is_never_sent(past: Past) -> Findings:
     for name, command in past.commands.items():
         states = {answer["body"].get("state") for answer in past.answers(name)}
-        if states & {"expired", "cancelled"} and not command["roams"]:
+        if "expired" in states and not command["roams"]:
             yield f"{name} was given up, and is at {past.places[name]}" if name in past.places else None
 
 
-def an_urgent_close_yields_only_to_a_newer_command(past: Past) -> Findings:
+def an_urgent_close_is_logged(past: Past) -> Findings:
     """One with an expiry is not sent after a restart."""
-    urgent = {name: {row["node"] for rows in past.meanings(one) for row in rows}
-              for name, one in past.commands.items() if one["urgent"]}
-    for name, targets in urgent.items():
-        close = past.commands[name]
-        if action_of(close) == "close" and not close["expiry_s"] and past.queued.get(name, past.end) < past.end:
-            has_newer = any(other != name and targets & theirs and past.queued.get(other, past.end) > close["t"]
-                            and past.commands[other]["scene"] == close["scene"] for other, theirs in urgent.items())
-            yield None if name in past.places or has_newer else f"the log lacks the urgent {name}"
+    for name, close in past.commands.items():
+        if close["urgent"] and action_of(close) == "close" and not close["expiry_s"]:
+            if past.queued.get(name, past.end) < past.end:
+                yield None if name in past.places else f"the log lacks the urgent {name}"
 
 
-def no_older_command_follows_an_urgent_one(past: Past) -> Findings:
+def of_its_topic(past: Past, rest: Event, names: list[str]) -> list[Event]:
+    return [past.commands[name] for name in names if action_of(past.commands[name]) in ACTIONS[rest["topic"]]]
+
+
+def no_older_command_follows_a_later_one(past: Past) -> Findings:
+    """But for an urgent one that another crew gave at about the time of a routine one."""
     for rest in past.all["rest"]:
-        here = [past.commands[entry["command"]] for entry in rest["entries"]]
-        here = [one for one in here if one["scene"] == rest["scene"] and action_of(one) in ACTIONS[rest["topic"]]]
-        for place, urgent in enumerate(here):
-            if urgent["urgent"]:
-                older = [one["command"] for one in here[place + 1:] if one["console"] == urgent["console"]
-                         and not one["roams"] and past.queued.get(one["command"], urgent["t"]) < urgent["t"]]
-                yield f"{older[0]} follows {urgent['command']} at unit {rest['node']}" if older else None
+        for first, second in combinations(of_its_topic(past, rest, [one["command"] for one in rest["entries"]]), 2):
+            may_win = second["urgent"] and not first["urgent"] and first["console"] != second["console"]
+            is_right = second["given_ms"] >= first["given_ms"] or (
+                may_win and second["scene"] == first["scene"] and not past.is_surely_later(first, second))
+            yield None if is_right else f"{second['command']} follows {first['command']} at unit {rest['node']}"
+
+
+def a_command_loses_only_to_one_that_may_be_later(past: Past) -> Findings:
+    """Faults widen a span, but not beyond its scene. A crew's own last word holds."""
+    for rest in past.all["rest"]:
+        stood = of_its_topic(past, rest, [entry["command"] for entry in rest["entries"]])
+        for lost in of_its_topic(past, rest, rest["superseded"]):
+            is_right = lost["scene"] != rest["scene"] or any(
+                rival["scene"] == lost["scene"] and not past.is_surely_later(lost, rival)
+                and past.places.get(rival["command"], 0) < past.places.get(lost["command"], 0)
+                and (rival["console"] != lost["console"] or rival["given_ms"] >= lost["given_ms"]) for rival in stood)
+            yield None if is_right else f"{lost['command']} is superseded at unit {rest['node']} by nothing later"
 
 
 def nothing_dies_or_sticks(past: Past) -> Findings:
@@ -184,7 +196,8 @@ PROMISES: list[Callable[[Past], Findings]] = [
     a_command_counts_once,
     accepted_keeps_its_index,
     given_up_is_never_sent,
-    an_urgent_close_yields_only_to_a_newer_command,
-    no_older_command_follows_an_urgent_one,
+    an_urgent_close_is_logged,
+    no_older_command_follows_a_later_one,
+    a_command_loses_only_to_one_that_may_be_later,
     nothing_dies_or_sticks,
 ]

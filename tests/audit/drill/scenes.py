@@ -188,7 +188,7 @@ class Drill:
     def _read(self, node: int, **options: object) -> list[Event]:
         while (answer := api.whole_list(self._part.reach(node), "/v1/log", **options))[0] != 200:
             self._part.sleep()
-        fields = ("index", "command", "verdict", "targets", "console")
+        fields = ("index", "command", "verdict", "targets", "console", "superseded_at", "span")
         entries = [entry | {"command": entry["command"].rpartition('"')[2]} for entry in answer[1]]
         return [{key: entry[key] for key in fields} for entry in entries if entry["command"] in self._crew.orders]
 
@@ -198,12 +198,14 @@ class Drill:
         deadline = time.time() + self._patience_s / 2
         for unit in self._site.actuators:
             while True:
-                entries = [entry for entry in self._read(unit, target=unit)
+                read = self._read(unit, target=unit)
+                entries = [entry for entry in read
                            if unit in entry["targets"] and entry["verdict"] in ("applies", "unproven")]
                 if last := last_position(entries):
                     self._crew.ask(self._crew.orders[last["command"]], last["console"], "accepted")
                 rest = {"node": unit, "hardware": self._site.hardware[unit], "entries": entries, "t": time.time(),
-                        "topic": self._site.rows[unit].topic}
+                        "topic": self._site.rows[unit].topic,
+                        "superseded": [entry["command"] for entry in read if unit in (entry["superseded_at"] or [])]}
                 if time.time() > deadline or not fault_at_rest(Past(read_records([self._site.record])), rest):
                     break
                 self._part.sleep(1)

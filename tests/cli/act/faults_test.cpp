@@ -150,7 +150,7 @@ TEST(Gate, ADamagedEntryThatItHasReadHoldsUpNoLaterClose) {
     }
 }
 
-TEST(Gate, NorDoesItOpenForThatEntryUntilItIsRefilled) {
+TEST(Gate, DoesNotOpenForADamagedEntryUntilItIsRefilled) {
     UnitRig gate;
     gate.add("open");
     gate.add("close *=600");
@@ -162,6 +162,24 @@ TEST(Gate, NorDoesItOpenForThatEntryUntilItIsRefilled) {
     gate.damaged.reset();
     gate.step_at({16, 22});
     EXPECT_EQ(gate.moves, (Words{"open", "open"}));
+}
+
+TEST(Gate, ACommandThatADamagedEntryMaySupersedeAwaitsTheRepairAndACloseNotForLong) {
+    const Json unsure{{"verdict", "unknown"}, {"may_be_superseded", true}};
+    const Json stands{{"verdict", "applies"}};
+    for (const auto& [text, repaired, moves] :
+         {std::tuple{"open", stands, 1U},
+          {"open", unsure, 0U},
+          {"close", unsure, 1U},
+          {"close", {{"verdict", "applies"}, {"superseded_at", {4}}}, 0U}}) {
+        UnitRig gate;
+        gate.add(text, unsure);
+        gate.step_at({0, 4});
+        EXPECT_THAT(gate.moves, IsEmpty());
+        gate.log[0].update(repaired);
+        gate.step_at({6, 30, 60});
+        EXPECT_EQ(gate.moves, Words(moves, text)) << repaired;
+    }
 }
 
 TEST(Gate, AnswersHundredsOfMissedCommands) {
@@ -180,7 +198,7 @@ TEST(Event, IsEndedByTheSafeAction) {
     siren.step();
     EXPECT_EQ(siren.now_s, 1);
     siren.step();
-    EXPECT_EQ(siren.reports, (Words{"1 stopped", "2 done"}));
+    EXPECT_EQ(siren.reports, (Words{"1 done", "2 done"}));
 }
 
 TEST(Event, DoesNotExpireBehindAnother) {
@@ -281,7 +299,7 @@ TEST(Event, KeepsItsTurnThoughItsUnitIsRenamed) {
 TEST(Event, IsNotCalledOffByACommandOfNoTopic) {
     UnitRig siren{siren_topic()};
     siren.add("sound 4=10");
-    siren.add("close");
+    siren.add("clsoe");
     siren.step();
     EXPECT_EQ(siren.reports, (Words{"1 done", "2 not understood"}));
 }

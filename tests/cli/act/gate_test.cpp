@@ -1,6 +1,5 @@
 #include "cli/act/unit_rig.h"
 #include "cli/frame/command.h"
-#include "support/open_bug.h"
 
 namespace emberline::act {
 namespace {
@@ -44,7 +43,7 @@ Words reports_on(const std::vector<Sent>& commands) {
 }
 
 TEST(Gate, ObeysOnlyTheNewestCommandAndAnswersAll) {
-    EXPECT_EQ(reports_on({{"close"}, {"open"}, {"Close gate 4\r\n"}}),
+    EXPECT_EQ(reports_on({{"close"}, {"open"}, {"Close: gate 4\r\n"}}),
               (Words{"3 done", "2 superseded", "1 superseded"}));
 }
 
@@ -88,79 +87,100 @@ TEST(Gate, ALaterCommandThatIsDoubtfulBarsAnOpenButNoClose) {
     }
 }
 
-TEST(Gate, AnOpenThatIsNotObeyedStillSupersedes) {
-    for (const char* const first : {"open", "close"}) {
-        EXPECT_EQ(reports_on({{first}, {"open", expired}}), (Words{"2 too old", "1 superseded"}));
-    }
-}
-
-TEST(Gate, AStaleOpenDoesNotSupersedeACloseThatWasGivenAfterIt) {
-    EXPECT_EQ(reports_on({{"close", aged(25)}, {"open", aged(91, 66)}}), (Words{"1 done", "2 too old"}));
-    EXPECT_EQ(reports_on({{"close", aged(91)}, {"open", aged(92, 1)}}), (Words{"2 too old", "1 superseded"}));
-    EXPECT_EQ(reports_on({{"close", aged(25)}, {"open", aged(50, 25)}}), (Words{"2 done", "1 superseded"}));
+TEST(Gate, AnOpenThatIsNotObeyedBarsAnEarlierOpenAndNoClose) {
     const Json unknown_wait = both(no_age, {{"waited_s", 255}});
-    EXPECT_EQ(reports_on({{"close", aged(25)}, {"open", unknown_wait}}), (Words{"1 done", "2 too old"}));
-    EXPECT_THAT(reports_on({{"close", aged(25)}, {"open", both(unknown_wait, {{"long_wait_s", 300}})}}),
-                Contains("1 done"));
-}
-
-TEST(Gate, NorIfItsConsoleMadeMeshTimeLeap) {
-    EXPECT_THAT(reports_on({{"close", aged(13)}, {"open", both(aged(81, 80), {{"stamp", 1012}})}}),
-                Contains("1 done"));
-    EXPECT_THAT(reports_on({{"close", aged(91)}, {"open", both(aged(81, 80), {{"stamp", 1090}})}}),
-                Contains("1 superseded"));
-}
-
-// Stamps do not show which was given first, since mesh time can step.
-TEST(Gate, NorAtAGateThatKnowsNoAges) {
-    for (const int stamp : {1, 12, 90, 1012}) {
-        for (const Json& close :
-             {Json::object(), Json{{"waited_s", 70}}, Json{{"waited_s", 255}}, Json{{"lead", 90}}}) {
-            const auto reports = [&](const Json& open) {
-                return reports_on(
-                    {{"close", both(no_age, close)}, {"open", both(no_age, both(open, {{"stamp", stamp}}))}});
-            };
-            EXPECT_EQ(reports({{"waited_s", 80}}), (Words{"1 done", "2 too old"}));
-            EXPECT_EQ(reports(expired), (Words{"2 too old", "1 superseded"}));
-            EXPECT_THAT(reports({{"waited_s", 20}}), IsEmpty());
+    for (const Json& late :
+         {expired, aged(92, 1), aged(91, 66), unknown_wait, both(no_age, expired),
+          both(unknown_wait, {{"long_wait_s", 300}}), both(aged(81, 80), {{"stamp", 1012}})}) {
+        EXPECT_EQ(reports_on({{"open"}, {"open", late}}), (Words{"2 too old", "1 superseded"}));
+        for (const Json& close : {aged(13), aged(91), no_age, unknown_wait}) {
+            EXPECT_EQ(reports_on({{"close", close}, {"open", late}}), (Words{"1 done", "2 too old"}));
         }
     }
+    EXPECT_EQ(reports_on({{"close", aged(25)}, {"open", aged(50, 25)}}), (Words{"2 done", "1 superseded"}));
 }
 
-TEST(Gate, TheWaitThatCastsThatDoubtGrowsWithTheSlowDown) {
-    for (const auto& [waited_s, moves] : {std::pair{21, Words{"close"}}, {20, Words{}}}) {
+TEST(Gate, ThatWasOffClosesThoughAForgedUnprovenExpiredOrMistypedOpenFollows) {
+    const Json forged{{"verdict", "forged"}, {"authenticated", false}};
+    for (const Sent& later :
+         {Sent{"open", forged}, {"open", unproven}, {"open", expired}, {"opne"}, {"gate opne"}}) {
         UnitRig gate;
-        gate.status["stamp_s"] = gate.status["radio"]["slowdown"] = 4;
-        gate.add("close", no_age);
-        gate.add("open", both(no_age, {{"expiry", "expired"}, {"waited_s", waited_s}}));
+        gate.add("open");
         gate.step();
-        EXPECT_EQ(gate.moves, moves);
+        gate.log[0].update(catch_up);
+        gate.add("close", both(catch_up, aged(300)));
+        gate.add(later.text, both(both(catch_up, aged(200)), later.fields));
+        gate.reboot();
+        gate.step_at({300, 306, 330, 400});
+        EXPECT_EQ(gate.moves, (Words{"open", "close"})) << later.text << later.fields;
     }
 }
 
-TEST(Gate, ASwappedGateTakesItsLastPositionAndSaysNothingOfTheOldUnitsMoves) {
-    for (const std::string last : {"open", "close"}) {
+TEST(Gate, PassesOverWhatIsSupersededAtItsUnit) {
+    const Json superseded{{"superseded_at", {4}}};
+    EXPECT_EQ(reports_on({{"close"}, {"open", superseded}}), Words{"1 done"});
+    EXPECT_EQ(reports_on({{"open"}, {"close", both(superseded, unproven)}}), Words{"1 done"});
+}
+
+TEST(Gate, ASwappedGateTakesALastCloseAndSaysNothingOfTheOldUnitsMoves) {
+    UnitRig gate;
+    gate.add("close");
+    gate.add("open");
+    gate.add("close", aged(86400));
+    gate.swap();
+    gate.step_at({0, 4});
+    EXPECT_THAT(gate.moves, IsEmpty()) << "a later command may be on its way";
+    gate.step_at({6, 7});
+    EXPECT_EQ(gate.moves, Words{"close"});
+    EXPECT_EQ(gate.reports, Words{"3 done"});
+}
+
+TEST(Gate, ASwappedGateFailsALastOpenAndTakesNoCloseThatTheOldUnitMayHaveUndone) {
+    for (const Json& fields : {Json::object(), aged(86400), expired, may_have_expired, aged(500, 80)}) {
         UnitRig gate;
         gate.add("close");
-        gate.add("open");
-        gate.add(last, aged(86400));
-        gate.swap();
-        gate.step_at({0, 4});
-        EXPECT_THAT(gate.moves, IsEmpty()) << "a later command may be on its way";
-        gate.step_at({6, 7});
-        EXPECT_EQ(gate.moves, Words{last});
-        EXPECT_EQ(gate.reports, Words{"3 done"});
-    }
-}
-
-TEST(Gate, ButNoOpenThatMayHaveExpiredOrWasStaleWhenItCame) {
-    for (const Json& fields : {expired, may_have_expired, aged(500, 80)}) {
-        UnitRig gate;
         gate.add("open", fields);
         gate.swap();
         gate.step_at({0, 6, 30, 60});
-        EXPECT_THAT(gate.moves, IsEmpty());
-        EXPECT_THAT(gate.reports, IsEmpty()) << "the old unit may have done it";
+        gate.reboot();
+        gate.step_at({70, 76, 100});
+        EXPECT_EQ(std::tuple(gate.moves, gate.reports, gate.state),
+                  std::tuple(Words{}, Words{"2 older than this unit"}, "unknown"));
+        gate.add("open");
+        gate.step();
+        EXPECT_EQ(gate.moves, Words{"open"});
+    }
+}
+
+TEST(Gate, RestoresItsOwnOpenThoughItsNodeHasBeenEmptied) {
+    UnitRig gate;
+    gate.add("open");
+    gate.step();
+    gate.log[0]["before_installation"] = true;
+    gate.reboot();
+    gate.step_at({0, 6, 30});
+    EXPECT_EQ(gate.moves, Words(2, "open"));
+}
+
+TEST(Gate, ANewIncidentDropsItsPositionAndItsTimedCommandsAndMovesNothing) {
+    for (const std::string last : {"open", "close"}) {
+        UnitRig gate;
+        gate.add(last);
+        gate.add("open *=600");
+        gate.add("close *=900");
+        gate.step();
+        gate.add("open", unproven);
+        gate.add("incident", to_others);
+        gate.status["incident_began_at"] = 5;
+        gate.step();
+        EXPECT_EQ(gate.state, last);
+        gate.status["mesh_time"] = 1000;
+        gate.reboot();
+        gate.step_at({1000, 1006, 1030});
+        EXPECT_EQ(std::pair(gate.moves, gate.reports), std::pair(Words{last}, Words{"1 done"}));
+        gate.add("close");
+        gate.step();
+        EXPECT_EQ(gate.reports.back(), "6 done");
     }
 }
 
@@ -192,7 +212,7 @@ TEST(Gate, EachBootOfItsMachineRepeatsTheLastMoveOnceNothingIsOnItsWay) {
     EXPECT_EQ(gate.reports, Words{"1 done"});
 }
 
-TEST(Gate, ButAnOpenOnlyIfThatIsKnownToBeTheLastWord) {
+TEST(Gate, ABootRepeatsAnOpenOnlyIfThatIsKnownToBeTheLastWord) {
     for (const bool is_cut_off : {false, true}) {
         for (const Words& moves : {Words{"open"}, Words{"close", "close"}}) {
             UnitRig gate;
@@ -359,7 +379,7 @@ TEST(Gate, OnUnknownExpiryOrAgeItClosesAtOnce) {
     EXPECT_EQ(reports_on({{"open", may_have_expired}, {"close"}}), (Words{"2 done", "1 superseded"}));
 }
 
-TEST(Gate, AndDoesNotOpenButTellsTheSenderSoon) {
+TEST(Gate, OnUnknownExpiryOrAgeItDoesNotOpenButTellsTheSenderSoon) {
     for (const auto& [fields, report] :
          {std::pair{may_have_expired, "1 may have expired"}, {no_age, "1 age unknown"}}) {
         UnitRig gate;
@@ -390,7 +410,7 @@ void as_move_begins(UnitRig& gate, std::function<void()> event) {
     gate.step();
     gate.reports.clear();
     gate.before = [event = std::move(event)](const std::string& target) mutable {
-        if (event && target == "/v1/state?state=unknown") {
+        if (event && target.ends_with("guess=unknown")) {
             std::exchange(event, nullptr)();
         }
     };
@@ -539,24 +559,18 @@ TEST(Gate, GoesBackOnlyAsFarAsTheHistoriesDifferAndRestoresNoOpenThere) {
 
 TEST(Gate, LeavesAnotherTopicsCommandsAlone) {
     UnitRig gate;
-    gate.others.push_back({{.topic = siren_topic()}});
-    gate.others.push_back({{.topic = {.name = "pump", .once = true}}});
     gate.add("open");
     gate.add("sound");
     gate.add(R"({"topic": "pump", "action": "close"})");
     gate.add("flash", {{"zone", "west"}});
+    gate.add(
+        "flash",
+        {{"wording", {{"zones", Words{"north", "south"}}, {"members", {4}}, {"numbered", Json::array()}}}});
+    gate.add("close", {{"topic", "message"}});
+    gate.add("close", {{"topic", "pump"}});
     gate.step();
     EXPECT_EQ(gate.reports, Words{"1 done"});
     EXPECT_EQ(gate.state, "open");
-}
-
-TEST(Gate, SharesTheUnitsStateWithAnotherTopicThatHasAPosition) {
-    UnitRig gate;
-    gate.others.push_back(
-        {{.topic = Topic::declare("pump", "", ""), .unit = NodeId{4}, .boot = gate.boot, .position = "on"}});
-    gate.add("open");
-    gate.step();
-    EXPECT_EQ(gate.state, "gate open%2C pump on");
 }
 
 }  // namespace

@@ -50,7 +50,7 @@ TEST(SwappedGate, MeanwhileObeysALaterCommandAndNoEarlierOpen) {
 TEST(SwappedGate, AwaitsNoProofOfACommandThatItCouldNotObey) {
     UnitRig gate;
     gate.add("close");
-    gate.add("sound", awaited);
+    gate.add("gate shut", awaited);
     gate.step_at({0, 10});
     EXPECT_THAT(gate.reports, testing::UnorderedElementsAre("1 done", "2 not authenticated"));
 }

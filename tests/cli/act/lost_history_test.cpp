@@ -16,7 +16,7 @@ TEST(LostHistory, AGivenUpOpenCallsNoTimedCloseOff) {
     EXPECT_EQ(gate.moves.back(), "close");
 }
 
-TEST(LostHistory, ButARefusedOneThatTheLogStillHasDoes) {
+TEST(LostHistory, ARefusedOpenThatTheLogStillHasIsNotObeyedAndBarsNoClose) {
     UnitRig gate;
     gate.add("close");
     gate.add("open", {{"expiry", "expired"}});
@@ -24,11 +24,12 @@ TEST(LostHistory, ButARefusedOneThatTheLogStillHasDoes) {
     gate.add("open");
     gate.step();
     gate.log.pop_back();
+    gate.log[1]["expiry"] = "live";
     gate.step_at({10, 20, 50});
-    EXPECT_EQ(gate.moves, Words{"open"});
+    EXPECT_EQ(gate.moves, (Words{"close", "open", "close"}));
 }
 
-TEST(LostHistory, AndAStaleOneDoesNot) {
+TEST(LostHistory, AStaleOpenCallsNoTimedCloseOff) {
     UnitRig gate;
     gate.add("close *=60");
     gate.add("open", {{"waited_s", 80}, {"age_max_s", nullptr}});
@@ -67,7 +68,7 @@ TEST(LostHistory, ACloseWhoseProgramFailedIsTriedOnceMore) {
     }
 }
 
-TEST(LostHistory, ButNotIfTheNewHistoryHasALaterOpen) {
+TEST(LostHistory, AFailedCloseIsNotTriedAgainIfTheNewHistoryHasALaterOpen) {
     UnitRig gate;
     gate.program_failure = "stuck";
     gate.add("close");
@@ -132,57 +133,23 @@ TEST(LostHistory, ActAsksForNoEntryThatItsNodeHasSkipped) {
     EXPECT_EQ(gate.moves, Words{"open"});
 }
 
-void enter_successor(UnitRig& unit) {
-    unit.history = "b";
-    unit.status["inherited"] = unit.log.size();
-    for (Json& entry : unit.log) {
-        entry.update({{"cursor", "b-" + entry["index"].dump()},
-                      {"verdict", "unproven"},
-                      {"authenticated", false},
-                      {"before_installation", true},
-                      {"catch_up", true},
-                      {"age_s", nullptr},
-                      {"age_max_s", nullptr}});
-        entry.erase("reported");
-    }
-}
-
-TEST(Successor, TakesUpOnlyASignedCloseThatNothingFollowsAndThatCannotHaveExpired) {
-    const auto moves_for = [](const Topic& topic, const std::vector<std::pair<std::string, Json>>& commands) {
-        UnitRig unit{topic};
-        for (const auto& [text, fields] : commands) {
-            unit.add(text, fields);
-        }
-        enter_successor(unit);
-        unit.reboot();
-        unit.step_at({0, 10, 30});
-        return unit.moves;
-    };
-    const Json with_signature{{"proof", "signature"}};
-    const Json with_macs{{"proof", "macs"}};
-    EXPECT_EQ(moves_for(gate_topic(), {{"open", with_signature}, {"close", with_signature}}), Words{"close"});
-    EXPECT_EQ(moves_for(gate_topic(), {{"close", with_signature}, {"open", with_macs}}), Words{});
-    EXPECT_EQ(moves_for(gate_topic(), {{"close", with_signature}, {"open", with_signature}}), Words{});
-    EXPECT_EQ(moves_for(gate_topic(), {{"close", with_macs}}), Words{});
-    EXPECT_EQ(moves_for(gate_topic(), {{"close", {{"proof", "signature"}, {"expiry", "unknown"}}}}), Words{});
-    EXPECT_EQ(moves_for(siren_topic(), {{"stop", with_signature}}), Words{});
-}
-
-TEST(Successor, KeepsATimedCloseAndTheTimeThatItHasWaited) {
+TEST(Successor, RunsNothingThatItInherits) {
     UnitRig gate;
     gate.add("open");
     gate.add("close *=600");
     gate.step();
-    gate.status["mesh_time"] = 400;
-    gate.step();
-    enter_successor(gate);
+    gate.add("close");
+    gate.history = "b";
+    gate.status.update({{"incident_began_at", 3}, {"mesh_time", 700}});
+    for (Json& entry : gate.log) {
+        entry["cursor"] = "b-" + entry["index"].dump();
+    }
     gate.reboot();
-    gate.step_at({0, 100});
-    gate.reboot();
-    gate.step_at({100, 199});
+    gate.step_at({0, 10, 30});
     EXPECT_EQ(gate.moves, Words{"open"});
-    gate.step_at({200});
-    EXPECT_EQ(gate.reports, (Words{"1 done", "2 done"}));
+    gate.add("close");
+    gate.step();
+    EXPECT_EQ(gate.reports, (Words{"1 done", "4 done"}));
 }
 
 }  // namespace

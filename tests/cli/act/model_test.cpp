@@ -18,7 +18,8 @@ struct Given {
     int start_s = 0;
     bool is_done = false;
     bool is_refused = false;
-    bool came_in_time = false;  // a safe one, which has expired since
+    bool is_of_old_unit = false;  // which may have carried out
+    bool came_in_time = false;    // a safe one, which has expired since
 };
 
 // It knows nothing of cursors, files or waits.
@@ -44,7 +45,7 @@ Given* wanted(std::vector<Given>& log, int now_s) {
             return nullptr;
         }
         bars_unsafe = true;
-        bars_safe |= one->sort != Sort::doubtful && one->sort != Sort::stale;
+        bars_safe |= one->is_of_old_unit;
     }
     return nullptr;
 }
@@ -159,7 +160,9 @@ private:
             position_ = 0;
             for (Given& one : log_) {
                 const bool is_past = unit_.topic.once && one.stamp_s + one.start_s <= now_s;
-                one.is_refused |= is_past && one.sort != Sort::safe;
+                one.is_refused |= is_past || one.sort != Sort::safe;
+                one.is_of_old_unit =
+                    one.sort == Sort::safe ? is_past && !one.came_in_time : one.sort < Sort::doubtful;
                 one.is_done = false;
                 one.sort = one.came_in_time ? Sort::doubtful : one.sort;
                 one.is_refused |= one.came_in_time;

@@ -14,9 +14,8 @@ protected:
     // In the scratch folder.
     std::string run(const std::string& script, double limit_s = 600, std::string_view payload = "close") {
         const ProgramRunner runner{{"sh", "-c", fmt::format("cd '{}'; {}", folder.string(), script)},
-                                   std::chrono::duration<double>{limit_s},
                                    folder.string()};
-        return runner.run("close", payload);
+        return runner.run("close", payload, std::chrono::duration<double>{limit_s});
     }
 
     ScratchFolder scratch;
@@ -41,9 +40,10 @@ TEST_F(Program, ThatMustStopMayTidyUpButNotGoOn) {
         {"sh", "-c",
          "cd \"$0\"; trap 'touch tidied' TERM; touch begun; while :; do sleep 0.1; done 2> /dev/null",
          folder.string()},
-        std::chrono::minutes{10},
         folder.string()};
-    EXPECT_EQ(runner.run("", "", [&] { return std::filesystem::exists(folder / "begun"); }), "stopped");
+    EXPECT_EQ(runner.run("", "", std::chrono::minutes{10},
+                         [&] { return std::filesystem::exists(folder / "begun"); }),
+              "stopped");
     EXPECT_TRUE(std::filesystem::exists(folder / "tidied"));
 }
 
@@ -68,9 +68,20 @@ TEST_F(Program, AMoveWhoseKeeperIsKilledHasFailed) {
     EXPECT_EQ(run("kill -KILL $PPID"), "move was cut short");
 }
 
-TEST_F(Program, OneThatIsMissingOrCrashesSaysSo) {
-    const ProgramRunner missing{{folder / "absent"}, std::chrono::minutes{10}, folder.string()};
-    EXPECT_EQ(missing.run("close", "close"), "program does not start");
+TEST_F(Program, ThatIsAskedGivesItsFirstLineUnlessItFailsOrHangs) {
+    const auto ask = [&](const std::string& script, int limit_s = 60) {
+        return ProgramRunner{{"sh", "-c", script}, folder.string()}.ask(std::chrono::seconds{limit_s});
+    };
+    EXPECT_EQ(ask("printf ' half open\\r\\nmore'"), "half open");
+    EXPECT_EQ(ask("true"), "");
+    EXPECT_EQ(ask("echo open; exit 1"), std::nullopt);
+    EXPECT_EQ(ask("echo open; sleep 60", 1), std::nullopt);
+    EXPECT_EQ(ask("yes open 2> /dev/null"), std::nullopt);
+}
+
+TEST_F(Program, AProgramThatIsMissingOrCrashesSaysSo) {
+    const ProgramRunner missing{{folder / "absent"}, folder.string()};
+    EXPECT_EQ(missing.run("close", "close", std::chrono::minutes{10}), "program does not start");
     EXPECT_EQ(run("kill -TERM $$"), "program got signal 15");
 }
 

@@ -16,25 +16,59 @@ protected:
 };
 
 TEST_F(Siren, TakesOnlyItsOwnTimeHoweverItsNameIsSpelled) {
-    for (const char* const text : {"sound ridge-4=10 North Ridge 4=99", "Sound 5=99, RIDGE_4=9.5\n",
-                                   "sound 4=10", "sound: 5=1; * = 10", "siren sound *=99 4=10", "sound",
-                                   R"({"action": "sound", "start_s": {"Ridge 4": 10, "*": 99}})",
-                                   R"({"topic": "siren", "action": "sound", "start_s": 10})"}) {
+    for (const char* const text :
+         {"sound ridge-4=10 north-ridge-4=99", "Sound 5=99, RIDGE_4=9.5\n", "sound 4=10", "sound 5=1; *=10",
+          "siren sound *=99 4=10", "sound", R"({"action": "sound", "start_s": {"Ridge 4": 10, "*": 99}})",
+          R"({"topic": "siren", "action": "sound", "start_s": 10})"}) {
         add(text);
         step();
         EXPECT_EQ(reports.back(), std::to_string(log.size()) + " done") << text;
     }
-    for (const char* const text :
-         {"sound North Ridge 4=10", "sound Ridge 4=10,5 5=99", "sound Ridge 4=10 ridge-4=10", "sound siren 3",
-          "sound 4=10s", "sound 4=-1", R"({"action": "sound", "start_s": "10"})"}) {
+    for (const char* const text : {"sound north-ridge-4=10", "sound ridge-4=10 4=10"}) {
         add(text);
         step();
         EXPECT_EQ(reports.back(), std::to_string(log.size()) + " no time for this unit") << text;
     }
+    for (const char* const text : {"sound North Ridge 4=10", "sound 4=10,5 5=99", "sound siren 3",
+                                   "sound 4=10s", "sound 4=-1", R"({"action": "sound", "start_s": "10"})"}) {
+        add(text);
+        step();
+        EXPECT_EQ(reports.back(), std::to_string(log.size()) + " not understood") << text;
+    }
+}
+
+TEST_F(Siren, IsDoneWhileItSoundsAndALaterFailureIsAnEvent) {
+    program_failure = "program ended with 1";
+    keeps_moving = [&] {
+        EXPECT_EQ(reports, now_s < 2 ? Words{} : Words{"1 done"}) << now_s;
+        return ++now_s < 180;
+    };
+    add("sound");
+    step_at({0, 181});
+    EXPECT_EQ(std::pair(reports, events), std::pair(Words{"1 done"}, Words{"program ended with 1"}));
+}
+
+TEST_F(Siren, ThatCannotStartHasFailed) {
+    program_failure = "program ended with 1";
+    keeps_moving = [&] { return (now_s += 0.5) < 1.6; };
+    add("sound");
+    step();
+    EXPECT_EQ(std::pair(reports, events), std::pair(Words{"1 program ended with 1"}, Words{}));
+}
+
+TEST_F(Siren, ThatIsKilledAsItSoundsStaysDone) {
+    keeps_moving = [&] { return ++now_s < 9 ? true : throw std::logic_error("killed"); };
+    before = [&](const std::string& event) { is_silent |= event == "run"; };
+    add("sound");
+    EXPECT_THROW(step(), std::logic_error);
+    is_silent = false;
+    restart();
+    step_at({10, 40});
+    EXPECT_EQ(std::pair(moves, reports), std::pair(Words{"sound"}, Words{"1 done"}));
 }
 
 TEST_F(Siren, WaitsForItsTurnAcrossAKillAndMayOutlastItsExpiry) {
-    add("sound Ridge 4=25");
+    add("sound ridge-4=25");
     step_when(24);
     EXPECT_THAT(moves, IsEmpty());
     log[0]["expiry"] = "expired";
@@ -44,7 +78,7 @@ TEST_F(Siren, WaitsForItsTurnAcrossAKillAndMayOutlastItsExpiry) {
 }
 
 TEST_F(Siren, ThatASlowCardMakesLateStaysSilent) {
-    add("sound Ridge 4=10");
+    add("sound ridge-4=10");
     before = [&](const std::string& event) {
         status["mesh_time"] = event == "save" ? Json(14) : status["mesh_time"];
     };
@@ -54,7 +88,7 @@ TEST_F(Siren, ThatASlowCardMakesLateStaysSilent) {
 }
 
 TEST_F(Siren, IsSilentWhileItsNodeLacksOrCannotSaveWhatMayCallItOff) {
-    add("sound Ridge 4=10");
+    add("sound ridge-4=10");
     status["entries_missing"] = 300;
     step();
     status.update({{"entries_missing", 0}, {"newest_index", 2}});
@@ -63,7 +97,7 @@ TEST_F(Siren, IsSilentWhileItsNodeLacksOrCannotSaveWhatMayCallItOff) {
 }
 
 TEST_F(Siren, SoundsInAMeshSoBusyThatAnEntryIsAlwaysUnsaved) {
-    add("sound Ridge 4=10");
+    add("sound ridge-4=10");
     before = [&](const std::string&) {
         const int newest = status["newest_index"];
         status.update({{"delivered", newest}, {"newest_index", newest + 1}});
@@ -73,16 +107,16 @@ TEST_F(Siren, SoundsInAMeshSoBusyThatAnEntryIsAlwaysUnsaved) {
 }
 
 TEST_F(Siren, ThatCannotTellTheTimeSaysSo) {
-    add("sound Ridge 4=10", {{"age_s", nullptr}, {"age_max_s", nullptr}});
+    add("sound ridge-4=10", {{"age_s", nullptr}, {"age_max_s", nullptr}});
     step_at({0, 21});
     EXPECT_EQ(reports, Words{"1 time unknown"});
 }
 
 TEST_F(Siren, WaitsOnlyForTheExpiryOfItsNewestCommandToBeJudged) {
-    add("sound Ridge 4=10", {{"expiry", "unknown"}});
+    add("sound ridge-4=10", {{"expiry", "unknown"}});
     step();
     EXPECT_THAT(moves, IsEmpty());
-    add("sound Ridge 4=10");
+    add("sound ridge-4=10");
     step();
     EXPECT_EQ(reports, (Words{"2 done", "1 called off"}));
 }
@@ -92,7 +126,7 @@ TEST_F(Siren, ThatIsCalledOffSaysSoAtOnce) {
     add("sound 4=35");
     step();
     EXPECT_EQ(reports, Words{"1 called off"});
-    add("stop now");
+    add("stop: now");
     step();
     step_when(35);
     EXPECT_EQ(reports, (Words{"1 called off", "3 done", "2 called off"}));
@@ -109,11 +143,10 @@ TEST_F(Siren, StopsAtOnceThoughALaterSequenceWaits) {
 }
 
 TEST_F(Siren, IsNotCalledOffByAGatesCommand) {
-    others.push_back({{.topic = Topic::declare("pump", "on,off", "")}});
     add("sound 4=25", {{"zone", "sirens"}});
     step();
     add("close", {{"zone", "west"}});
-    add("off");
+    add("pump off");
     step_when(25);
     EXPECT_EQ(reports, Words{"1 done"});
 }
@@ -168,25 +201,23 @@ TEST(Event, ThatIsSafeHappensThoughItsNodeWasEmptiedAfterItWasSent) {
     EXPECT_EQ(siren.reports, Words{"1 done"});
 }
 
-TEST(Event, ThatIsSafeHappensOnceThoughItsUnitIsSwapped) {
-    Topic topic = siren_topic();
-    topic.safe = "sound";
-    UnitRig siren{topic};
-    siren.add("sound");
-    siren.step();
-    siren.swap();
-    siren.step_at({1, 10, 30});
-    EXPECT_EQ(siren.moves, Words{"sound"});
-}
-
-TEST_F(Siren, ThatIsSwappedRunsAndAnswersAStopThatTheOldOneNeverGot) {
-    add("sound");
-    add("stop");
-    swap();
-    step_at({0, 10, 30});
-    reboot();
-    step_at({31, 40, 60});
-    EXPECT_EQ(std::pair(moves, reports), std::pair(Words{"stop"}, Words{"2 done"}));
+TEST(Event, FromBeforeASwapIsNotRunAndTheLastIsAnswered) {
+    for (const auto& [safe, last, report] : {std::tuple{"stop", "stop", "2 interrupted"},
+                                             {"sound", "sound", "2 interrupted"},
+                                             {"stop", "sound", "2 interrupted"},
+                                             {"stop", "sound *=20", "2 older than this unit"}}) {
+        Topic topic = siren_topic();
+        topic.safe = safe;
+        UnitRig siren{topic};
+        siren.add("sound");
+        siren.add(last);
+        siren.swap();
+        siren.step_at({0, 10, 30});
+        siren.status["mesh_time"] = 20;
+        siren.reboot();
+        siren.step_at({31, 40, 60});
+        EXPECT_EQ(std::pair(siren.moves, siren.reports), std::pair(Words{}, Words{report})) << last;
+    }
 }
 
 }  // namespace

@@ -38,6 +38,38 @@ TEST(Gate, ARestartAfterItsStartRestoresItOnceTheOrderHasPassedThat) {
     }
 }
 
+TEST(Gate, ACallOffDropsOnlyTheWaitingCommandWithItsRemarkAndMovesNothing) {
+    for (const std::string action : {"open", "close"}) {
+        for (const std::string remark : {": run 7 step 1", ": run 7 step 2"}) {
+            UnitRig gate;
+            gate.add(action + " *=600: run 7 step 1");
+            gate.step();
+            gate.add("gate call-off" + remark);
+            gate.step();
+            gate.restart();
+            gate.step();
+            gate.status["mesh_time"] = 600;
+            gate.step_at({590, 591});
+            const bool is_its = remark.ends_with('1');
+            EXPECT_EQ(gate.moves, is_its ? Words{} : Words{action});
+            EXPECT_THAT(gate.reports,
+                        testing::UnorderedElementsAre("2 done", is_its ? "1 called off" : "1 done"));
+        }
+    }
+}
+
+TEST(Gate, ACallOffThatComesTooLateLeavesThePositionInForce) {
+    UnitRig gate;
+    gate.add("close: run 7 step 1");
+    gate.step();
+    gate.add("gate call-off: run 7 step 1");
+    gate.step();
+    gate.reboot();
+    gate.step_at({10, 30});
+    EXPECT_EQ(gate.moves, (Words{"close", "close"}));
+    EXPECT_EQ(gate.reports, (Words{"1 done", "2 done"}));
+}
+
 TEST(Gate, AnotherReadersReportBringsNoMoveForward) {
     for (const std::string action : {"open", "close"}) {
         UnitRig gate;
@@ -93,7 +125,7 @@ TEST(Gate, ACloseKeepsItsTimeThoughItsNodeLosesThat) {
     EXPECT_EQ(gate.moves, Words{"close"});
 }
 
-TEST(Gate, NorIsItEarlyIfItsNodeFallsSilentInTheMiddleOfALook) {
+TEST(Gate, ATimedCloseIsNotEarlyIfItsNodeFallsSilentInTheMiddleOfALook) {
     UnitRig gate;
     gate.add("close 4=600");
     gate.add("close 4=900");
@@ -132,72 +164,38 @@ TEST(Event, IsEndedByASafeActionThatIsSuperseded) {
         return true;
     };
     siren.step_at({0, 1});
-    EXPECT_THAT(siren.reports, testing::UnorderedElementsAre("1 stopped", "2 superseded", "3 done"));
-}
-
-TEST(Gate, DoesNotTakeTheOthersTimeIfWordsMayHideItsOwn) {
-    for (const auto& [text, reports] : {std::pair{"close in turn Ridge 4=2 *=600", Words{"1 done"}},
-                                        {"open at ridge-4=600 *=10", Words{"1 no time for this unit"}},
-                                        {"close Gate 4=2 *=600", Words{}},
-                                        {"close North Ridge 4=2 Ridge 4=600", Words{}}}) {
-        UnitRig gate;
-        gate.add(text);
-        gate.step();
-        EXPECT_EQ(gate.reports, reports) << text;
-    }
+    EXPECT_THAT(siren.reports, testing::UnorderedElementsAre("1 done", "2 superseded", "3 done"));
 }
 
 TEST(Gate, DoesNotOpenAtOnceForAMistypedTimeOfAnother) {
-    for (const std::string pair : {"gate-3=ten",
-                                   "north-gate=ten",
-                                   "Canyon=Twenty-five",
-                                   "canyon=1O",
-                                   "north-gate=soon",
-                                   "dam-3=soon",
-                                   "Dam 3=soon",
-                                   "3=soon",
-                                   "gate3=soon",
-                                   "ridge3=soon",
-                                   "reason=fire canyon=ten",
-                                   "dam2=\"600\"",
-                                   "dam2=l0",
-                                   "dam2=~600",
-                                   "dam2=T+600",
-                                   "dam2=:30",
-                                   "dam2=PT10M",
-                                   "dam2=\uff16",
-                                   "dam2=$DELAY",
+    for (const std::string pair : {"gate-3=ten",     "canyon=soon",
+                                   "co2=high",       "at ridge-4=600 *=10",
+                                   "north-gate=ten", "Canyon=Twenty-five",
+                                   "canyon=1O",      "north-gate=soon",
+                                   "dam-3=soon",     "Dam 3=soon",
+                                   "3=soon",         "gate3=soon",
+                                   "ridge3=soon",    "reason=fire canyon=ten",
+                                   "dam2=\"600\"",   "dam2=l0",
+                                   "dam2=~600",      "dam2=T+600",
+                                   "dam2=:30",       "dam2=PT10M",
+                                   "dam2=\uff16",    "dam2=$DELAY",
                                    "dam2="}) {
         UnitRig gate;
         gate.add("open " + pair);
         gate.step();
-        EXPECT_EQ(gate.reports, Words{"1 no time for this unit"}) << pair;
+        EXPECT_EQ(gate.reports, Words{"1 not understood"}) << pair;
     }
 }
 
-TEST(Gate, OpensAtOnceForAPairThatHasNeitherAUnitNorATime) {
-    for (const std::string pair : {"co2=high", "pm2.5=low", "reason=fire pm10=high", "by=tenant",
-                                   "for=engine7", "mode=one-way", "by=Ann gate=north"}) {
+TEST(Gate, ATimedCloseWaitsOnlyIfItGivesThisUnitATime) {
+    for (const auto& [text, waits] : {std::pair{"close north-gate=20 Ridge_4=30", true},
+                                      {"close gate-9=20 *=30", true},
+                                      {"close gate-9=20", false},
+                                      {"close: reopen gate-9=20 ridge-4=30", false}}) {
         UnitRig gate;
-        gate.add("open " + pair);
+        gate.add(text);
         gate.step();
-        EXPECT_EQ(gate.reports, Words{"1 done"}) << pair;
-    }
-}
-
-TEST(Gate, ATimedCloseWaitsHoweverAnothersNameIsSpelledButNotBehindASentence) {
-    for (const auto& [first, waits] : {std::pair{"North Gate", true},
-                                       {"Mt. Baldy Gate", true},
-                                       {"km 4.5", true},
-                                       {"now. reopen gate-9", false},
-                                       {"now, then gate-9", false},
-                                       {"it. Gate-9", false},
-                                       {"and reopen gate-9", false},
-                                       {"NOW gate-9", false}}) {
-        UnitRig gate;
-        gate.add("close " + std::string{first} + "=20 Ridge 4=30");
-        gate.step();
-        EXPECT_EQ(gate.moves.empty(), waits) << first;
+        EXPECT_EQ(gate.moves.empty(), waits) << text;
         gate.status["mesh_time"] = 30;
         gate.step_at({20});
         EXPECT_EQ(gate.moves, Words{"close"});

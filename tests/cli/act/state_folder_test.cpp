@@ -7,18 +7,35 @@
 namespace emberline::act {
 namespace {
 
-TEST(StateFolder, TellsWhetherAnotherTopicRunsAndHasSaved) {
+TEST(StateFolder, HasOneProcessForATopicHoweverThatIsCalled) {
     const ScratchFolder scratch;
     const StateFolder gate{scratch.path(), "gate"};
-    std::optional<StateFolder> lamp{std::in_place, scratch.path(), "lamp"};
-    lamp->save(to_text({.position = "on"}));
-    EXPECT_TRUE(gate.others().at(0).is_running && gate.others().at(0).is_saved);
+    EXPECT_NO_THROW(StateFolder(scratch.path(), "lamp"));
+    EXPECT_THROW(StateFolder(scratch.path(), "door"), InputError);
+}
 
-    std::filesystem::create_directories(scratch.path() / "lamp.json.new/in-the-way");
-    EXPECT_THROW(lamp->save(to_text({})), std::system_error);
-    EXPECT_FALSE(gate.others().at(0).is_saved);
-    lamp.reset();
-    EXPECT_FALSE(gate.others().at(0).is_running);
+// As the release before topics were fields wrote it.
+TEST(FileWithPartners, KeepsWhatItHadUnderstoodAndOwesNoDoneForAnother) {
+    UnitRig gate;
+    gate.add("open the gate", {{"span", nullptr}});
+    gate.add("close at North Gate=9 Ridge 4=60", {{"span", nullptr}});
+    gate.saved = R"({"begun": "", "boot": "first", "commands": [
+        {"action": "open", "applies": true, "awaits_proof": false, "cursor": "a-1", "fault": "", "has_expired": false,
+         "index": 1, "is_timely": true, "may_be_outdated": false, "may_have_happened": false, "moved_in": "first",
+         "payload": [], "read_through": 0, "start_s": null, "wait_done_s": 0.0},
+        {"action": "close", "applies": true, "awaits_proof": false, "cursor": "a-2", "fault": "", "has_expired": false,
+         "index": 2, "is_timely": true, "may_be_outdated": false, "may_have_happened": false, "moved_in": null,
+         "payload": [], "read_through": 2, "start_s": 60.0, "wait_done_s": 10.0}],
+        "companions": ["door"], "cursors": ["a-2"], "has_gone_back": false, "outcomes": [["a-1", true]],
+        "overtaken": [], "owed": [{"cursor": "a-1", "is_done": true, "partners": ["door"], "reason": ""}],
+        "position": "open", "program": "1", "timely": "", "unit": 4, "was_lost": false,
+        "topic": {"actions": ["open", "close"], "name": "gate", "once": false, "safe": "close"}})";
+    gate.reboot();
+    gate.step_at({0, 6, 30});
+    EXPECT_EQ(std::pair(gate.moves, gate.reports), std::pair(Words{"open"}, Words{}));
+    gate.status["mesh_time"] = 60;
+    gate.step_at({50});
+    EXPECT_EQ(std::pair(gate.moves, gate.reports), std::pair(Words{"open", "close"}, Words{"2 done"}));
 }
 
 TEST(StateFolder, ThatIsRemovedComesBackWithItsLock) {
@@ -79,7 +96,7 @@ TEST(FileOf300, DoesNotHideACloseThatWasUnprovenThen) {
 Words moves_of_upgraded_valve(const std::string& action, const Words& texts, const Json& of_last) {
     UnitRig valve{Topic::declare("valve", "", "")};
     for (const std::string& text : texts) {
-        valve.add(text, {{"before_installation", true}, {"age_max_s", nullptr}});
+        valve.add(text, {{"span", nullptr}, {"age_max_s", nullptr}});
     }
     valve.log.back().update(of_last);
     const Bytes payload{texts.front().begin(), texts.front().end()};

@@ -6,7 +6,9 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/act/actuator.h"
+#include "core/service/command/topics.h"
 #include "daemon/api/documents.h"
+#include "daemon/words/instruction.h"
 
 namespace emberline::act {
 
@@ -23,7 +25,8 @@ inline Topic siren_topic() {
     return topic;
 }
 
-// Node 4, "Ridge 4". A stamp is a second, mesh time is 10, and a cursor is "HISTORY-INDEX".
+// Node 4, "Ridge 4", which commands call ridge-4. A stamp is a second, mesh time is 10, and a cursor is
+// "HISTORY-INDEX".
 class UnitRig {
 public:
     // It has looked at its empty log, so what comes now is news.
@@ -39,12 +42,11 @@ public:
             Surroundings{.node = std::bind_front(&UnitRig::call, this),
                          .run = std::bind_front(&UnitRig::run, this),
                          .save = std::bind_front(&UnitRig::save, this),
-                         .other_topics = [this] { return others; },
                          .now_s = [this] { return now_s; },
                          .note = [](const std::string&) {},
                          .raise_event = [this](const std::string& text) { events.push_back(text); },
                          .boot = boot,
-                         .program = "own"});
+                         .sense = sense});
     }
 
     void reboot() {
@@ -57,9 +59,6 @@ public:
         saved.clear();
         for (Json& entry : log) {
             entry.update({{"before_installation", true}, {"catch_up", true}, {"age_max_s", nullptr}});
-            if (entry.value("reported", "") == "failed") {
-                entry["failed_before"] = true;
-            }
             entry.erase("reported");
             entry.erase("came_in_time");
         }
@@ -67,10 +66,14 @@ public:
     }
 
     void add(const std::string& text, const Json& fields = Json::object()) {
-        const Entry entry{.index = log.size() + 1,
-                          .payload = {text.begin(), text.end()},
-                          .targets = {NodeId{4}},
-                          .authenticated = true};
+        const Bytes payload{text.begin(), text.end()};
+        const Entry entry{
+            .index = log.size() + 1,
+            .payload = payload,
+            .targets = {NodeId{4}},
+            .span = Span{},
+            .topic = topic_in(payload, [&](const std::string& word) { return has_topic(kind, word); }),
+            .authenticated = true};
         Json& line = log.emplace_back(entry_document(MeshId{}, entry, {}));
         line.update({{"cursor", history + "-" + std::to_string(entry.index)},
                      {"expiry", "live"},
@@ -92,14 +95,18 @@ public:
             step();
         }
     }
-    void restart_node() { node_run += "+"; }
+    void restart_node() {
+        node_run += "+";
+        posted.clear();
+    }
 
     Topic topic;
     double late_max_s = 2;
-    std::vector<OtherTopic> others;
+    std::string kind = "gate siren pump valve";
+    std::function<std::string()> sense;
     Json status = Json::parse(R"({"node": 4, "name": "Ridge 4", "mesh_time": 10, "stamp_s": 1, "delivered": 0,
         "newest_index": 0, "entries_missing": 0, "caught_up": true, "pause": null, "backlog": 0, "cut_off": false,
-        "first_index": 1, "installed": null, "links": [], "evidence_age_s": 0,
+        "first_index": 1, "incident_began_at": 0, "installed": null, "links": [], "evidence_age_s": 0,
         "voters": [1, 2, 3], "radio": {"neighbours": 3, "slowdown": 1}})");
     std::vector<Json> log;
     Json newest_skipped;
@@ -123,6 +130,7 @@ public:
     std::vector<LogIndex> moved;
     Words reports;  // as "3 done" or "2 superseded"
     std::string state;
+    std::string posted;          // at the node, by another program
     std::string state_reported;  // with the last report
     std::size_t entries_read = 0;
     std::size_t evidence_requests = 0;
@@ -148,7 +156,8 @@ private:
         return cursor.empty() || cursor == "start" ? std::optional<std::size_t>{0} : std::nullopt;
     }
 
-    ApiReply call(const std::string& method, const std::string& target, double most_s) {
+    ApiReply call(const std::string& method, const std::string& target, double most_s,
+                  const LineHandler& /*on_line*/) {
         before(target);
         if (is_silent || answer_s > most_s) {
             now_s += std::min(answer_s, most_s);
@@ -158,8 +167,11 @@ private:
             return {.status = 200, .body = status.dump()};
         }
         if (target.starts_with("/v1/state")) {
-            state = option(target, "state");
-            return {.status = 200};
+            if (const std::string move = option(target, "move"); std::exchange(move_, move) != move) {
+                posted.clear();
+            }
+            state = posted.empty() ? option(target, sense ? "state" : "guess") : posted;
+            return {.status = 200, .body = Json{{"state", state}}.dump()};
         }
         if (target == "/v1/renew-evidence") {
             ++evidence_requests;
@@ -177,7 +189,7 @@ private:
         const bool is_done = rest.find("/done") != std::string::npos;
         reports.push_back(std::to_string(*index) + " " + (is_done ? "done" : option(target, "reason")));
         log[*index - 1].emplace("reported", is_done ? "done" : "failed");
-        state_reported = option(target, "state");
+        state_reported = state;
         return {.status = 200};
     }
 
@@ -253,6 +265,7 @@ private:
     }
 
     std::optional<Actuator> actuator_;
+    std::string move_;
 };
 
 }  // namespace emberline::act

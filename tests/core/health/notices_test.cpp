@@ -28,7 +28,7 @@ TEST(PulseRequest, HundredsThatAskMakeOneNoticeInTenSeconds) {
     EXPECT_EQ(gossip.notices().size(), 1);
 }
 
-TEST(PulseRequest, OneThatIsAskedForAlreadyIsNotAskedForAgain) {
+TEST(PulseRequest, ARequestThatIsAskedForAlreadyIsNotAskedForAgain) {
     GossipStore gossip;
     PulseRequest pulses{gossip};
     pulses.ask(time_at(2s), time_at(0s));
@@ -37,7 +37,7 @@ TEST(PulseRequest, OneThatIsAskedForAlreadyIsNotAskedForAgain) {
     EXPECT_EQ(pulses.asked(), asked);
 }
 
-TEST(PulseRequest, OneFromTheFutureIsRefusedSinceNoPulseCouldAnswerIt) {
+TEST(PulseRequest, ARequestFromTheFutureIsRefusedSinceNoPulseCouldAnswerIt) {
     GossipStore gossip;
     PulseRequest pulses{gossip};
     pulses.hear(time_at(0s), {{.topic = Topic::pulse}, ~std::uint64_t{0}});

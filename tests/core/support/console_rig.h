@@ -4,11 +4,41 @@
 
 #include "core/base/require.h"
 #include "core/service/command/command_body.h"
+#include "core/service/command/standing.h"
 #include "core/service/console/console.h"
 #include "core/service/receipt/receipt_desk.h"
 #include "core/support/memory_disk.h"
 
 namespace emberline {
+
+// A log in which every unit is in every zone.
+class RigPast final : public Past {
+public:
+    using Reader = std::function<std::optional<StoredEntry>(LogIndex)>;
+    explicit RigPast(Reader read) : read_(std::move(read)) {}
+
+    [[nodiscard]] LogIndex last_before(LogIndex index, StandingKey /*key*/) const override {
+        return index - 1;
+    }
+    [[nodiscard]] std::optional<Entry> read(LogIndex index) const override {
+        const std::optional<StoredEntry> stored = read_(index);
+        return stored ? std::optional{open_entry(index, *stored)} : std::nullopt;
+    }
+    [[nodiscard]] std::optional<Stamp> stamp_bound(LogIndex /*index*/) const override { return {}; }
+    [[nodiscard]] std::optional<bool> reaches(const Entry& entry, NodeId unit) const override {
+        return entry.zone || std::ranges::count(entry.targets, unit) > 0;
+    }
+    [[nodiscard]] std::vector<NodeId> members(const Entry& entry) const override {
+        std::vector<NodeId> units(entry.zone.value().size);
+        std::ranges::generate(units, [id = 0]() mutable { return static_cast<NodeId>(++id); });
+        return units;
+    }
+    [[nodiscard]] bool knows_all_members(const Entry& /*entry*/) const override { return true; }
+    [[nodiscard]] bool begins_incident(const Entry& /*entry*/) const override { return false; }
+
+private:
+    Reader read_;
+};
 
 // A console and its disk, with the test in the place of ordering.
 class ConsoleRig {
@@ -41,15 +71,16 @@ public:
                           [](const auto& record) { return record.first.starts_with(try_page_prefix); });
         }
         repeats = std::make_unique<Repeats>(log, read, TryIndex{disk.records, *writes});
-        const auto submitted_by = [this](const Entry& entry) {
-            return date_of ? date_of(entry) : logged_by.value_or(now);
+        OwnLog own{log, *repeats, read, inherited, hash_at, [this] { return withholds_entries; }};
+        own.judge_standing = [read](Entry& entry) {
+            const RigPast past{read};
+            Standings{past}.judge(entry);
         };
-        OwnLog own{log,         *repeats, read, inherited, hash_at, [this] { return withholds_entries; },
-                   submitted_by};
-        own.former_through = [this] { return former_through; };
-        own.can_date = [this](const Entry&) { return can_date; };
-        own.members = members;
-        own.knows_members = [this](const Entry&) { return static_cast<bool>(members); };
+        own.span_of = [this](Instant present, std::optional<Instant> from, Instant until, Instant) {
+            const auto reading = [&](Instant then) { return source.stamp - (present - then) / stamp_tick; };
+            return Span{from ? std::optional{reading(*from)} : std::nullopt, reading(until)};
+        };
+        own.start_at = [this](Instant) { return committed_start; };
         console = std::make_unique<Console>(config.id, Recovered{disk.records, damaged}, std::move(own),
                                             *writes, Prover{config, trust}, Seed{boots});
     }
@@ -59,7 +90,12 @@ public:
         console->book().on_durable();
     }
 
-    SubmitResult offer(Submission submission) const { return console->submit(now, std::move(submission)); }
+    // All rigs are on one machine, which gives what has no other giver.
+    SubmitResult offer(Submission submission) const {
+        static std::uint32_t count = 0;
+        submission.giver = submission.giver.value_or(Giver{.count = ++count});
+        return console->submit(now, std::move(submission));
+    }
 
     Ticket submit(Submission submission) {
         const Ticket ticket = offer(std::move(submission)).command.ticket;
@@ -97,9 +133,6 @@ public:
         log.tip.index = std::max(log.tip.index, index);
         writes->put_entry(index, encode_stored(entry));
         if (entry.console == config.id) {
-            if (console->book().find_stamped(entry.stamp).empty()) {
-                console->on_unbooked_entry(index, entry);
-            }
             console->on_own_entry(index, entry);
         }
         queue().on_log_changed();
@@ -131,12 +164,8 @@ public:
     MemoryDisk disk;
     LogState log;
     LogIndex inherited = 0;
-    LogIndex former_through = 0;
     bool withholds_entries = false;
-    bool can_date = true;
-    std::optional<Instant> logged_by;  // when the commands in its log were submitted, at the latest
-    std::function<Instant(const Entry&)> date_of;              // the same, for each entry
-    std::function<std::vector<NodeId>(const Entry&)> members;  // of its zone; set it before a boot
+    std::optional<Stamp> committed_start;
     GossipStore gossip_store;
     ReceiptBoard board{gossip_store};
     std::unique_ptr<WriteQueue> writes;
@@ -151,6 +180,11 @@ inline Submission lasting(std::string_view payload, std::vector<NodeId> targets 
 inline Submission urgent(std::string_view payload, std::vector<NodeId> targets = {}) {
     Submission submission = lasting(payload, std::move(targets));
     submission.urgent = true;
+    return submission;
+}
+
+inline Submission of_topic(std::string_view topic, Submission submission) {
+    submission.topic = topic;
     return submission;
 }
 

@@ -65,7 +65,7 @@ TEST_F(Handshake, ANeighbourThatWasHeardBeforeAStepGetsNoEcho) {
     EXPECT_FALSE(relay.clock.rank());
 }
 
-TEST_F(Handshake, NorDoesAnEchoCountThatStepsItsHearer) {
+TEST_F(Handshake, AnEchoThatStepsItsHearerDoesNotCount) {
     console.hear(relay);
     relay.clock.observe(now, 5000);
     relay.hear(console);
@@ -136,7 +136,7 @@ TEST(OwnClock, SmallMovesInQuickSuccessionAreAStep) {
     EXPECT_EQ(clock.steps(), 1);
 }
 
-TEST(OwnClock, SoIsASecondAfterAnHoursFreeze) {
+TEST(OwnClock, ASecondAfterAnHoursFreezeIsAStep) {
     OwnClock clock{BootId{1}};
     clock.observe(now, 0);
     clock.observe(now + 1h, 3601s / stamp_tick);

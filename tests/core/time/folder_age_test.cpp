@@ -48,8 +48,16 @@ TEST(FolderAge, ALeftoverThatLostTimeInAPowerCutIsStillOlder) {
         {.stamp = time_at(145s), .waited_s = waited_unknown, .long_wait_s = 50}, {}));
 }
 
+TEST(FolderAge, AStartFromBeforeAPowerCutIsNotReadOnTheLaterClock) {
+    FolderAge age = after_a_restart();
+    age.follow(std::array{era(1, 0s, 125s, false, 1h), era(2, 140s, 150s, true, 115s)});
+    Entry entry{.stamp = time_at(145s), .waited_s = waited_unknown, .long_wait_s = 50};
+    entry.span = Span{time_at(95s), time_at(140s)};
+    EXPECT_TRUE(age.may_follow_submission(entry, {}));
+}
+
 // The order stood at 101 s when it came, and still when the unit was installed. Its stamp leads by 0.5 s.
-TEST(FolderAge, SoIsOneThatCameWhileTheOrderStood) {
+TEST(FolderAge, AStartThatCameWhileTheOrderStoodIsNotReadOnTheLaterClock) {
     const Entry entry{.stamp = time_at(153500ms), .waited_s = waited_unknown, .long_wait_s = 52};
     FolderAge age{time_at(101s)};
     EXPECT_TRUE(age.may_follow_submission(entry, {}));
@@ -58,7 +66,7 @@ TEST(FolderAge, SoIsOneThatCameWhileTheOrderStood) {
     EXPECT_FALSE(may_be_older(age, 153500ms, 0));
 }
 
-TEST(FolderAge, ButNotOneThatCameOnceTheOrderHadPassedTheInstallation) {
+TEST(FolderAge, ACommandThatCameOnceTheOrderHadPassedTheInstallationIsNotOlderThanTheFolder) {
     const Entry entry{.stamp = time_at(200s), .waited_s = waited_unknown, .long_wait_s = 90};
     EXPECT_FALSE(after_a_restart().may_follow_submission(entry, {}));
 }
@@ -68,7 +76,7 @@ TEST(FolderAge, ABroadcastOfUnknownWaitMayBeOlderThanAnyFolder) {
         after_a_restart().may_follow_submission({.stamp = time_at(200s), .waited_s = waited_unknown}, {}));
 }
 
-TEST(FolderAge, SoMayACommandToUnitsWhoseSenderCouldNotDateIt) {
+TEST(FolderAge, ACommandToUnitsWhoseSenderCouldNotDateItMayBeOlderThanAnyFolder) {
     const Entry entry{.stamp = time_at(200s), .targets = {NodeId{7}}, .waited_s = waited_unknown};
     EXPECT_TRUE(after_a_restart().may_follow_submission(entry, {}));
 }

@@ -71,12 +71,23 @@ void Log::jump_to(LogPosition position) {
         log.gaps.add({log.tip.index + 1, position.index});
         log.tip = position;
         first_live_ = position.index + 1;
+        last_jump_ = {position.index, tip_bound_};
     } else if (position != log.tip) {
         // The checkpoint is ahead of our commit point, so in one history its log is not shorter than ours.
         entry_store_.halt({.index = position.index});
     }
     filler_.advance();  // an imported copy may close the gap
     spend_late_start_order();
+}
+
+std::optional<Stamp> Log::stamp_bound(LogIndex index) const {
+    const std::optional<StoredEntry> next =
+        entry_store_.holds(index + 1) ? entry_store_.peek(index + 1) : std::nullopt;
+    std::optional<Stamp> noted = index <= last_jump_.first ? last_jump_.second : std::nullopt;
+    if (index <= state().base.index) {
+        noted = state().base_bound;
+    }
+    return next ? std::min(next->stamp, noted.value_or(next->stamp)) : noted;
 }
 
 bool Log::is_whole() const {
@@ -93,7 +104,7 @@ IndexRange Log::readable() const {
 }
 
 bool Log::keeps_back(LogIndex index) const {
-    return is_provisional() && index > inherited_ && index < first_live_;
+    return holds_back_ || (is_provisional() && index > inherited_ && index < first_live_);
 }
 
 void Log::set_has_seen_order(bool has_seen) {
@@ -103,19 +114,28 @@ void Log::set_has_seen_order(bool has_seen) {
     has_seen_order_ = has_seen;
 }
 
+void Log::set_holds_back(bool holds_back) {
+    holds_back_ = holds_back;
+    std::ignore = entry_store_.change();  // which brings the next step
+}
+
+void Log::end_at(LogPosition last) {
+    LogState& log = entry_store_.change();
+    log.tip = last;
+    log.gaps.remove_after(last.index);
+    log.fork.reset();
+    first_live_ = last.index + 1;
+    filler_.doubt_after(last.index);
+    filler_.advance();
+}
+
 void Log::start_over() {
     LogState& log = entry_store_.change();
     if (log.base.index > 0) {
         late_start_ordered_ = true;
         log = blank_;
-    } else {
-        log.tip = blank_.tip;
-        log.gaps.remove_after(log.tip.index);
-        log.fork.reset();
     }
-    first_live_ = log.tip.index + 1;
-    filler_.doubt_after(log.tip.index);
-    filler_.advance();
+    end_at(blank_.tip);
 }
 
 bool Log::has_entry(LogIndex index) const {

@@ -49,6 +49,10 @@ public:
 
     // Until this data folder has seen the order work, an empty log keeps back what it fetches.
     void set_has_seen_order(bool has_seen);
+    // It goes on taking and serving entries, and delivers none.
+    void set_holds_back(bool holds_back);
+    // Drops the entries past that one, none of which is delivered, and forgets any fork.
+    void end_at(LogPosition last);
     // Gives up whatever is missing, now and when the node first learns where the mesh's log ends.
     void start_at_present();
     // It has learnt that. An order that stayed armed would skip what a later outage makes it miss.
@@ -72,6 +76,8 @@ public:
     [[nodiscard]] bool is_halted() const override { return state().fork.has_value(); }
     // Entries from this index on were all ordered here, in this boot.
     [[nodiscard]] LogIndex first_live() const { return first_live_; }
+    // Of an entry that it may lack: neither that nor an earlier one has a later stamp.
+    [[nodiscard]] std::optional<Stamp> stamp_bound(LogIndex index) const;
     [[nodiscard]] EntryStore& entry_store() { return entry_store_; }
     [[nodiscard]] const EntryStore& entry_store() const { return entry_store_; }
     [[nodiscard]] const GapFiller& filler() const { return filler_; }
@@ -124,8 +130,10 @@ private:
     LogIndex inherited_;
     bool late_start_ordered_;
     bool has_seen_order_ = true;
-    bool has_heard_mesh_ = false;     // in this boot
-    std::optional<Stamp> tip_bound_;  // once it has
+    bool holds_back_ = false;
+    bool has_heard_mesh_ = false;                          // in this boot
+    std::optional<Stamp> tip_bound_;                       // once it has
+    std::pair<LogIndex, std::optional<Stamp>> last_jump_;  // the tip that it led to, and the bound then
     LogIndex highest_tip_heard_ = 0;
     unsigned doubts_ = 0;
     std::uint64_t damage_seen_ = 0;

@@ -68,6 +68,9 @@ void check_identity(const NodeConfig& config, const Records& records) {
 LogRecords recover_log(const NodeConfig& config, Recovered& recovered, const LogReader& reader,
                        WriteQueue& writes) {
     check_identity(config, recovered.records);
+    for (const std::string& key : recovered.upgraded) {
+        recovered.records.contains(key) ? writes.put(key, recovered.records.at(key)) : writes.erase(key);
+    }
     Bytes identity = identity_record(config).second;
     if (const auto saved = recovered.records.find(identity_key);
         saved == recovered.records.end() || saved->second != identity) {

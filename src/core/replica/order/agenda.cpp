@@ -7,7 +7,7 @@ namespace emberline::ordering {
 namespace {
 
 VoterSet gone_voter_indexes(const ViewChangeState& view_change) {
-    return view_change.go_on().value_or(GoOn{}).gone;
+    return view_change.waived().value_or(0);
 }
 
 // The first nine founders that have answered the newest round. A quorum of fewer than twelve may lack one,
@@ -60,7 +60,7 @@ VoterSet seats_to_give_up(const ViewChangeState& view_change, VoterSet barred) {
     const auto are_most = [&](VoterSet voters, VoterSet given_up) {
         return 2 * std::popcount(voters & ~given_up) > std::popcount(view.all_voters() & ~given_up);
     };
-    if (view_change.go_on()) {
+    if (view_change.waived()) {
         // Those that it calls gone may have returned, and have answered in a lost survivor's place.
         return view_change.latest_round().needs_no_waiver() && !are_most(answered & ~barred, 0) ? 0 : barred;
     }
@@ -98,25 +98,10 @@ SourceSet barred_source_indexes(const ViewChangeState& view_change) {
     return barred;
 }
 
-// It takes the first seat, and volunteers take the others in a later view.
-std::vector<Seating> stand_in_seating(const ViewChangeState& view_change, Member stand_in) {
-    const View& view = view_change.view();
-    std::vector<Seating> seated{{0, stand_in}};
-    for (VoterIndex voter_index = 1; !view.has_spare_founders() && voter_index < view.voter_index_count();
-         ++voter_index) {
-        seated.push_back({voter_index, {}});
-    }
-    return seated;
-}
-
 // A lost voter keeps its voter index until there is a volunteer: fewer voter indexes would tolerate fewer
 // stale disks.
 std::vector<Seating> next_seating(const ViewChangeState& view_change) {
     const View& view = view_change.view();
-    if (const NodeId stand_in = view_change.stand_in();
-        stand_in != no_node && view_change.promises().contains(0)) {
-        return stand_in_seating(view_change, {stand_in, view_change.promises().at(0).boot});
-    }
     if (view.has_spare_founders()) {
         return first_seating(view_change);
     }

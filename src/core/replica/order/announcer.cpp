@@ -22,7 +22,7 @@ void Announcer::save_proposal() {
     const std::optional<Proposal>& proposal = common_.view_change.proposal();
     if (!write_ && proposal && proposal->ballot > saved_) {
         saved_ = proposal->ballot;
-        write_ = ballot_ == 0 ? common_.records.save_proposal(*proposal) : go_on_.save(*proposal);
+        write_ = common_.records.save_proposal(*proposal);
     }
 }
 
@@ -35,15 +35,12 @@ bool Announcer::are_orders_settled(Timers& timers, const Decision& decision) con
         }
         const auto added = added_at_.find(joined.node);
         return added != added_at_.end() && joined.node != common_.self.node &&
-               timers.reached(added->second + console_awaited + 2 * common_.width.stretch_at_most());
+               timers.reached(added->second + console_awaited + 2 * common_.stretch());
     });
 }
 
 void Announcer::step(Timers& timers) {
     ViewChangeState& view_change = common_.view_change;
-    if (std::exchange(ballot_, view_change.open_ballot()) != view_change.open_ballot()) {
-        start_view();
-    }
     const bool needs_console = !common_.view().sources.empty();
     if (role_ == Role::console && needs_console) {
         save_proposal();
@@ -52,15 +49,14 @@ void Announcer::step(Timers& timers) {
         added_at_.try_emplace(console, timers.now());
     }
     const std::optional<Proposal>& chosen = view_change.chosen();
-    if (!chosen || view_change.decision() || !view_change.may_announce(common_.self.node)) {
+    if (!chosen || view_change.decision()) {
         unannounced_.reset();
         return;
     }
     // Every later proposal repeats the chosen one.
     const bool is_saved = !needs_console || view_change.saved_by_console() >= chosen->ballot;
     if ((is_saved && are_orders_settled(timers, chosen->decision)) ||
-        unannounced_.lasted(timers, true,
-                            console_awaited + console_awaited_stretches * common_.width.stretch_at_most())) {
+        unannounced_.lasted(timers, true, console_awaited + console_awaited_stretches * common_.stretch())) {
         view_change.post(chosen->decision);
     }
 }

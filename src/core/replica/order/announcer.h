@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/replica/order/go_on_role.h"
+#include "core/replica/order/common.h"
 
 namespace emberline::ordering {
 
@@ -9,8 +9,7 @@ namespace emberline::ordering {
 // bring them back. So consoles save each proposal while the voters do, and one of them must have done so.
 class Announcer {
 public:
-    Announcer(const Common& common, GoOnRole& go_on, Role role)
-        : common_(common), go_on_(go_on), role_(role) {}
+    Announcer(const Common& common, Role role) : common_(common), role_(role) {}
 
     void start_view();
     void step(Timers& timers);
@@ -21,9 +20,7 @@ private:
     [[nodiscard]] bool are_orders_settled(Timers& timers, const Decision& decision) const;
 
     const Common& common_;
-    GoOnRole& go_on_;
     Role role_;
-    std::uint64_t ballot_ = 0;  // that was open at the last step
     Ballot saved_;
     std::optional<WriteId> write_;
     ConditionTimer unannounced_;

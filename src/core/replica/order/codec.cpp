@@ -70,6 +70,18 @@ void read_sittings(BitReader& in, std::vector<Sitting>& sittings) {
     }
 }
 
+// Up to disk format 5, a view listed the orders to go on that it had passed.
+void skip_resumptions(BitReader& in) {
+    constexpr std::uint64_t resumptions_max = 8;
+    for (auto left = take_mark(in, goes_on_mark) ? in.number_up_to(resumptions_max) : 0; left > 0; --left) {
+        std::array<ViewNumber, 3> views{};
+        std::vector<Stamp> ends;
+        LogIndex index = 0;
+        read_all(in, views[0], views[1], views[2], ends, index);
+        std::ignore = in.bits(hash_bits);
+    }
+}
+
 void write_ends(BitWriter& out, const std::vector<Stamp>& ends) {
     if (!ends.empty()) {
         out.number(ends_follow);
@@ -191,18 +203,6 @@ void read(BitReader& in, Source& source) {
     }
 }
 
-void write(BitWriter& out, const Resumption& resumption) {
-    write_all(out, resumption.follows, resumption.ended, resumption.view, resumption.ends,
-              resumption.tip.index);
-    out.bits(resumption.tip.hash, hash_bits);
-}
-
-void read(BitReader& in, Resumption& resumption) {
-    read_all(in, resumption.follows, resumption.ended, resumption.view, resumption.ends,
-             resumption.tip.index);
-    resumption.tip.hash = in.bits(hash_bits);
-}
-
 void write(BitWriter& out, const View& view) {
     out.bits(view.name, name_bits);
     write_all(out, view.number, view.start);
@@ -211,10 +211,6 @@ void write(BitWriter& out, const View& view) {
         out.bits(view.founding, name_bits);
     }
     write_sittings(out, view.sittings);
-    if (!view.resumptions.empty()) {
-        out.number(goes_on_mark);
-        write(out, view.resumptions);
-    }
     write_ends(out, view.ends);
     write_by_source(out, view.sources);
     write_source_set(out, view.source_indexes_changed);
@@ -226,10 +222,7 @@ void read(BitReader& in, View& view) {
     read_all(in, view.number, view.start);
     view.founding = take_mark(in, founding_follows) ? static_cast<std::uint32_t>(in.bits(name_bits)) : 0;
     read_sittings(in, view.sittings);
-    view.resumptions.clear();
-    if (take_mark(in, goes_on_mark)) {
-        read(in, view.resumptions, resumptions_max);
-    }
+    skip_resumptions(in);
     read_ends(in, view.ends);
     read_by_source(in, view.sources);
     view.source_indexes_changed = read_source_set(in);
@@ -263,9 +256,6 @@ void read(BitReader& in, Change& change) {
 void write(BitWriter& out, const Decision& decision) {
     out.bits(decision.parent, name_bits);
     write(out, decision.length);
-    if (decision.goes_on) {
-        out.number(goes_on_mark);
-    }
     write_ends(out, decision.ends);
     write_by_source(out, decision.counts);
     write(out, decision.change);
@@ -274,7 +264,9 @@ void write(BitWriter& out, const Decision& decision) {
 void read(BitReader& in, Decision& decision) {
     decision.parent = static_cast<std::uint32_t>(in.bits(name_bits));
     read(in, decision.length);
-    decision.goes_on = take_mark(in, goes_on_mark);
+    if (take_mark(in, goes_on_mark)) {
+        decision.parent = 0;  // an earlier release left it unfinished, and it ends no view now
+    }
     read_ends(in, decision.ends);
     read_by_source(in, decision.counts);
     read(in, decision.change);

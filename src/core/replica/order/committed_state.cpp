@@ -17,7 +17,7 @@ void CommittedState::count(const Message& message) {
         end.last_command = message.stamp;
         commit_point.clocks.count_command(message.source_index, message.stamp);
     } else if (const std::optional<ClockAnnouncement> announcement = announcement_in(message.body)) {
-        commit_point.clocks.announce(message.source_index, *announcement, end.last_command);
+        commit_point.clocks.announce(message.source_index, *announcement, end.last_command, message.stamp);
     }
 }
 
@@ -138,11 +138,8 @@ Bytes pack(const Checkpoint& checkpoint, bool brief) {
         out.bits(checkpoint.position.hash, hash_bits);
     } else {
         write(out, checkpoint);
-        out.flag(checkpoint.is_dead_end);
-        if (!state.view.resumptions.empty()) {
-            out.flag(checkpoint.order_works);
-        }
     }
+    out.flag(checkpoint.is_halted);
     state.commit_point.clocks.write(out);
     return std::move(out).take();
 }
@@ -152,8 +149,6 @@ std::optional<Checkpoint> unpack_checkpoint(ByteView packed, const CommittedStat
     Checkpoint checkpoint;
     if (!in.flag()) {
         read(in, checkpoint);
-        checkpoint.is_dead_end = in.flag();
-        checkpoint.order_works = !checkpoint.committed_state.view.resumptions.empty() && in.flag();
     } else if (in.number() == ours.view.number && in.bits(view_name_bits) == ours.view.name) {
         // All else in the committed state changes only with the view.
         checkpoint.committed_state = ours;
@@ -162,6 +157,7 @@ std::optional<Checkpoint> unpack_checkpoint(ByteView packed, const CommittedStat
     } else {
         return std::nullopt;
     }
+    checkpoint.is_halted = in.flag();
     checkpoint.committed_state.commit_point.clocks.read(in);
     return in.ok() && checkpoint.committed_state.is_consistent() ? std::optional{std::move(checkpoint)}
                                                                  : std::nullopt;

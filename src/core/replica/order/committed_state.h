@@ -44,8 +44,7 @@ struct Checkpoint {
     CommittedState committed_state;
     LogPosition position;
     std::optional<Decision> decision;  // if the committed state's view is known to have ended
-    bool is_dead_end = false;          // only on air: no node of another history should follow it
-    bool order_works = false;          // likewise: its sender has lately seen that
+    bool is_halted = false;            // only on air: its sender is, so no node that delivers may take it
 };
 
 // A checkpoint on air. A brief one only names its view, and is of use to nodes whose commit point lies there.

@@ -9,6 +9,8 @@
 
 namespace emberline::ordering {
 
+class Seats;
+
 // What a node's roles (voter, source, planner, volunteer) all work on.
 struct Common {
     Member self;
@@ -17,6 +19,7 @@ struct Common {
     Timeline& timeline;
     ViewChangeState& view_change;
     const VoterWatch& voter_watch;
+    const Seats& seats;
     const Siting& siting;
     const Width& width;
     const Credentials& credentials;
@@ -24,8 +27,9 @@ struct Common {
     Stamp clock_step = 1;
     bool has_twin = false;  // another unit runs under this id
     bool is_salvage_full = false;
-    Stamp pulse_asked = 0;                  // some node waits for the commit point to reach this
-    Instant refill_until = Instant::min();  // of the nodes around, after a cut
+    Stamp pulse_asked = 0;                     // some node waits for the commit point to reach this
+    Instant stands_by_until = Instant::min();  // while a new history is prepared
+    Instant refill_until = Instant::min();     // of the nodes around, after a cut
 
     [[nodiscard]] const View& view() const { return timeline.view(); }
     [[nodiscard]] Duration stretch() const { return width.stretch(); }

@@ -36,6 +36,13 @@ void ConsoleRole::start_view(Instant now) {
     offer_heeded_until_.reset();
 }
 
+void ConsoleRole::leave(Instant now) {
+    if (source_) {
+        source_->stamper.drop(now, view_);
+        source_.reset();
+    }
+}
+
 void ConsoleRole::step(Timers& timers, Stamp mesh_time, std::vector<Message>& released) {
     disk_.update(timers, common_.view().source_count() > 1 || !source_);
     follow_own_offer(timers);

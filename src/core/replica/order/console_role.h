@@ -17,6 +17,8 @@ public:
     void stamp_by(OwnClock& clock) { clock_ = &clock; }
     void observe_clock(Instant now, Stamp mesh_time);
     void start_view(Instant now);
+    // It takes no further part in this history.
+    void leave(Instant now);
     void step(Timers& timers, Stamp mesh_time, std::vector<Message>& released);
     [[nodiscard]] bool has_news(Stamp mesh_time) const {
         if (disk_.has_news()) {

@@ -85,8 +85,7 @@ VoterSet Diagnosis::unanswered(Instant now) const {
     const std::uint64_t owed = round_owed(now);
     return voters_where(common_.view(), [&](VoterIndex voter_index) {
         const auto promise = promises.find(voter_index);
-        return common_.view_change.stand_in() != no_node || promise == promises.end() ||
-               promise->second.ballot.round < owed ||
+        return promise == promises.end() || promise->second.ballot.round < owed ||
                now >= heard_.at(voter_index).last + life_sign_awaited + common_.stretch();
     });
 }
@@ -135,12 +134,13 @@ void Diagnosis::count_voters(Instant now, VoterSet awaited, OrderStatus& status)
     const ViewChangeState& view_change = common_.view_change;
     Timers timers{now};
     const VoterSet suspected =
-        common_.voter_watch.lost(timers, common_.timeline.watermarks()) | seats_.missing(now);
+        common_.voter_watch.lost(timers, common_.timeline.watermarks()) | common_.seats.missing(now);
     VoterSet lost = awaited | (suspected & unanswered(now));
     // A voter that nothing is known of is none to spare, but no proof that the quorum is lost either.
     status.voters_to_spare = std::min(
         spare_voters(view_change, common_.self, lost),
-        std::max(spare_voters(view_change, common_.self, lost | (seats_.unknown() & unanswered(now))), 0));
+        std::max(spare_voters(view_change, common_.self, lost | (common_.seats.unknown() & unanswered(now))),
+                 0));
     if (status.pause == Pause::changing_view && status.voters_to_spare < 0) {
         status.pause = Pause::voters;
     }
@@ -162,8 +162,8 @@ void Diagnosis::count_voters(Instant now, VoterSet awaited, OrderStatus& status)
     };
     status.is_vote_needed =
         own && (view.voters.size() > 1 || std::ranges::any_of(view_change.consoles(), is_another)) &&
-        std::cmp_less(std::popcount(seats_.staying() & ~lost & ~bit(*own)), view.majority());
-    status.voters_lived = seats_.oldest_sign(lost);
+        std::cmp_less(std::popcount(common_.seats.staying() & ~lost & ~bit(*own)), view.majority());
+    status.voters_lived = common_.seats.oldest_sign(lost);
     if (view.number > 0) {
         status.voters_lost = voters_in(view, lost);
     }

@@ -8,8 +8,7 @@ namespace emberline::ordering {
 // Works out why delivery waits. Nothing in the protocol depends on it.
 class Diagnosis {
 public:
-    Diagnosis(const Common& common, const Seats& seats, Instant now)
-        : common_(common), seats_(seats), waiting_since_(now) {}
+    Diagnosis(const Common& common, Instant now) : common_(common), waiting_since_(now) {}
 
     // How long the transport may hold watermarks back on purpose.
     void set_delay(Duration delay) { delay_ = delay; }
@@ -31,7 +30,6 @@ private:
     void count_voters(Instant now, VoterSet awaited, OrderStatus& status) const;
 
     const Common& common_;
-    const Seats& seats_;
     Instant waiting_since_;
     // A voter has promised or a console has asked, and nothing has been ordered.
     std::optional<Instant> end_due_since_;

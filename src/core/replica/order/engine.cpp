@@ -1,13 +1,11 @@
 #include "core/replica/order/engine.h"
 
-#include "core/replica/order/histories.h"
-
 namespace emberline::ordering {
 
 namespace {
 
-// A boot has forgotten a split. By then the other side has resumed, and has told of it again.
-constexpr Duration split_retold_after = std::chrono::minutes{5};
+// Time for the logs to level, for a census, and for the new history to reach the voters.
+constexpr Duration stand_by_time = std::chrono::seconds{60};
 
 bool follows_power_cut(const View& before, const View& view) {
     std::size_t restarted = 0;
@@ -52,30 +50,26 @@ bool has_passed_voters(const ViewChangeState& ballots, const Timeline& timeline)
 Engine::Engine(const OrderContext& context, const Recovered& recovered, Instant now)
     : records_(context.writes),
       saved_(read_records(recovered.records, context.config)),
-      timeline_(saved_, records_, context.log, context.config.caps, context.on_history),
-      view_change_(context.gossip_store, saved_.committed_state.view, context.read_go_on,
-                   [this](const Decision& decision) { return refuses(decision); }),
-      width_(context.config, context.gossip_store, records_, saved_.width, now),
+      timeline_(saved_, records_, context.log, context.config.caps),
+      view_change_(context.gossip_store, saved_.committed_state.view, context.read_go_on),
+      width_(context.config, context.gossip_store, records_, saved_.width_steps, now),
       common_{{context.config.id, context.boot},
               records_,
               context.log,
               timeline_,
               view_change_,
               voter_watch_,
+              seats_,
               siting_,
               width_,
               context.config.credentials,
               context.config.caps},
-      silence_(common_),
       seats_(common_, now),
       volunteer_(common_, context.config.role, context.seed),
       mover_(common_, context.config, Random{context.seed}.split()),
-      go_on_(common_, lag_watch_, silence_, saved_),
-      announcer_(common_, go_on_, context.config.role),
-      diagnosis_(common_, seats_, now),
+      announcer_(common_, context.config.role),
+      diagnosis_(common_, now),
       salvage_(context.config.id, context.writes, recovered.records, context.gossip_store, context.log, now),
-      split_watch_(context.config.id, context.gossip_store, saved_.dead_end.value_or(std::vector<NodeId>{})),
-      booted_(now),
       deadline_(now),
       was_damaged_(recovered.damaged) {
     for (const auto& [console, key] : context.config.credentials.consoles) {
@@ -119,14 +113,11 @@ Memory Engine::memory_of(BootId named) const {
 
 void Engine::start_view(Instant now, Stamp void_after) {
     const View& view = timeline_.view();
-    if (is_left_behind(view_change_.view().number, view.number)) {
-        split_watch_.on_followed();
-    }
     std::erase_if(released_, [&](const Message& message) {
         return message.stamp > void_after && !view.keeps_source(view_change_.view(), message.source_index);
     });
     if (!std::ranges::equal(view.voters, view_change_.view().voters, {}, &Member::node, &Member::node)) {
-        siting_ = {};
+        siting_ = {.is_off_air = siting_.is_off_air};  // which does not depend on the voters
     }
     if (follows_power_cut(view_change_.view(), view)) {
         lag_watch_.allow_for_cold_radio(now);
@@ -136,8 +127,6 @@ void Engine::start_view(Instant now, Stamp void_after) {
     mover_.start_view(now, view);
     volunteer_.start_view(now, view);
     view_change_.start_view(view);
-    silence_.start_view();
-    go_on_.start_view();
     announcer_.start_view();
 
     lag_watch_.restart(now);
@@ -152,9 +141,10 @@ void Engine::start_view(Instant now, Stamp void_after) {
 // what it has said.
 void Engine::seat_voter() {
     const View& view = timeline_.view();
-    if (const std::optional<VoterIndex> voter_index = view.voter_index_of(common_.self.node)) {
+    if (const std::optional<VoterIndex> voter_index = view.voter_index_of(common_.self.node);
+        voter_index && !is_halted_) {
         const Vote& vote = voter_ ? voter_->vote() : saved_.vote;
-        voter_ = std::make_unique<Voter>(common_, lag_watch_, silence_, *voter_index,
+        voter_ = std::make_unique<Voter>(common_, lag_watch_, *voter_index,
                                          memory_of(view.voters[*voter_index].boot),
                                          vote.view == view.number ? vote : Vote{.view = view.number});
     }
@@ -165,18 +155,9 @@ void Engine::release_pool() {
     timeline_.pool().for_each([&](const Message& message) { released_.push_back(message); });
 }
 
-// The voters that it gave up may still run. A newcomer's log cannot show that, so it waits for a checkpoint,
-// which tells of a dead end.
-bool Engine::refuses(const Decision& decision) const {
-    const bool is_newcomer = is_provisional() && !view_change_.go_on() && !view_change_.proposal();
-    return decision.goes_on && timeline_.has_reached_view() &&
-           (is_newcomer || timeline_.has_ordered_past(decision));
-}
-
 void Engine::follow_decisions(Instant now) {
     for (;;) {
         timeline_.advance();
-        view_change_.review_decision();
         if (timeline_.is_plan_stable() && !view_change_.decision()) {
             view_change_.post(timeline_.planned_end());
         }
@@ -184,11 +165,7 @@ void Engine::follow_decisions(Instant now) {
         if (!decision || !timeline_.decide(*decision)) {
             return;
         }
-        const bool leaps = decision->goes_on;
         start_view(now, timeline_.membership().start);
-        if (leaps) {
-            release_pool();
-        }
     }
 }
 
@@ -199,20 +176,29 @@ void Engine::hear_testimonies() {
     }
 }
 
-void Engine::run_voters(Timers& timers) {
-    Voter* const voter = acting_voter();
-    if (voter != nullptr) {
-        was_whole_ = common_.log.is_whole();
-        silence_.update(timers.now());
-        const int rounds_failed = voter->rounds_failed();
-        voter->step(timers, mesh_time_);
-        if (voter->rounds_failed() != rounds_failed) {
+// Any node may be the one that begins it, so all ask for what the voters hold.
+void Engine::prepare_history(Instant now) {
+    if (std::exchange(go_on_serial_, view_change_.go_on_serial()) != view_change_.go_on_serial()) {
+        common_.stands_by_until = view_change_.prepares_history() ? now + stand_by_time : Instant::min();
+        if (view_change_.prepares_history() && (voter_ || console_)) {
             release_pool();
         }
     }
-    if (voter_ && voter_.get() != voter) {
-        voter_->stand_by();
-        go_on_.object_if_due(timers, voter_->memory());
+    for (const auto& [voter_index, promise] : view_change_.promises()) {
+        if (view_change_.prepares_history()) {
+            timeline_.hear_tally(promise.held);
+        }
+    }
+}
+
+void Engine::run_voter(Timers& timers) {
+    if (voter_) {
+        was_whole_ = common_.log.is_whole();
+        const int rounds_failed = voter_->rounds_failed();
+        voter_->step(timers, mesh_time_);
+        if (voter_->rounds_failed() != rounds_failed) {
+            release_pool();
+        }
     }
 }
 
@@ -221,20 +207,22 @@ void Engine::run_roles(Instant now) {
     width_.step(timers);
     view_change_.set_stretch(width_.stretch());
     salvage_.step(timers);
-    split_watch_.step(timers);
-    watch_for_dead_end(timers);
     common_.is_salvage_full = salvage_.is_full();
+    if (is_halted_) {
+        deadline_ = timers.next();
+        return;
+    }
     hear_testimonies();
+    prepare_history(now);
     if (voter_ && voter_->memory() != Memory::blank && common_.log.has_given_up_past()) {
         seat_voter();
     }
-    go_on_.follow_order(now, voter_.get());
     announcer_.step(timers);
     if (console_) {
         was_failing_ = records_.is_failing();
         console_->step(timers, mesh_time_, released_);
     }
-    run_voters(timers);
+    run_voter(timers);
     volunteer_.step(timers, console_ && console_->has_signed_off());
     mover_.step(timers);
     deadline_ = timers.next();
@@ -245,76 +233,38 @@ void Engine::run(Instant now) {
         follow_decisions(now);
         salvage_.follow_tip(now);
         voter_watch_.update(now, timeline_);
-        if (split_watch_.follow_order(now, mesh_time_, timeline_.watermarks().commit_point.through,
-                                      timeline_.membership().voter_indexes)) {
-            wake();
-        }
+        seats_.update(now, mesh_time_);
         // Most news is a watermark at a plain relay, and concerns none of these.
-        if (view_change_.take_news() || voter_ || acting_voter() != nullptr || console_ || now >= deadline_) {
+        if (view_change_.take_news() || voter_ || console_ || now >= deadline_) {
             run_roles(now);
         }
     } while (timeline_.has_news() || view_change_.has_news());
-    seats_.update(now, mesh_time_);
     diagnosis_.update(now);
 }
 
-// The number of a view that skipped does not show which one it follows, but its name does. A voter must learn
-// that first, or it would leap over the messages that it vouched for.
-void Engine::recognise_decision(const View& theirs) {
-    if (const std::optional<Proposal>& proposal = view_change_.proposal();
-        proposal && proposal->decision.goes_on) {
-        if (const auto next = next_view(view_change_.view(), proposal->decision);
-            next && next->name == theirs.name) {
-            view_change_.post(proposal->decision);
-        }
+void Engine::halt(Instant now) {
+    is_halted_ = true;
+    voter_.reset();
+    announcer_.start_view();
+    if (console_) {
+        std::exchange(console_, nullptr)->leave(now);
     }
+    wake();
 }
 
-void Engine::watch_for_split(const View& theirs) {
-    if (theirs.number > timeline_.view().number &&
-        !are_two_foundings(theirs.founding, timeline_.view().founding) &&
-        history_of(theirs) != history_of(timeline_.committed_state().view)) {
-        split_watch_.on_refused(mesh_time_);
-    }
-}
-
-bool Engine::is_stranded() const {
-    return split_watch_.split_since() && timeline_.view().sources.empty();
-}
-
-// The voters that an order gave up work on, and nobody has used the history that it began.
-void Engine::watch_for_dead_end(Timers& timers) {
-    const bool is_dead_end =
-        (is_stranded() || (saved_.dead_end && !timers.reached(booted_ + split_retold_after))) &&
-        is_unused(timeline_.view(), common_.log.tip()) && !split_watch_.have_rivals_left();
-    if (const auto rivals = is_dead_end ? std::optional{split_watch_.rivals()} : std::nullopt;
-        std::exchange(saved_.dead_end, rivals) != rivals) {
-        records_.save_dead_end(rivals);
-    }
-    timeline_.set_dead_end(is_dead_end);
-}
-
-void Engine::describe_split(OrderStatus& status) const {
-    if (split_watch_.split_since()) {
-        status.alarms.push_back(Alarm::split);
-    } else if (split_watch_.is_in_conflict() &&
-               std::ranges::count(status.alarms, Alarm::views_conflict) == 0) {
-        status.alarms.push_back(Alarm::views_conflict);
-    }
-    if (is_stranded() && status.pause == Pause::none) {
-        status.pause = Pause::stranded;
-        status.paused_since = split_watch_.split_since();
-    }
+void Engine::forget(Instant now) {
+    halt(now);
+    timeline_.discard_pool();
+    salvage_.forget();
+    records_.erase_views();
 }
 
 void Engine::adopt(Instant now, const Checkpoint& checkpoint) {
-    recognise_decision(checkpoint.committed_state.view);
     follow_decisions(now);
     std::vector<SkippedMessage> skipped = timeline_.adopt(checkpoint);
     if (console_) {
         salvage_.keep(std::move(skipped), checkpoint.position.index);
     }
-    watch_for_split(checkpoint.committed_state.view);
     const bool warns = has_passed_voters(view_change_, timeline_);
     if (view_change_.view().number != timeline_.view().number) {
         start_view(now, 0);

@@ -33,7 +33,7 @@ constexpr Backoff quorum_gap_max{.first = 8s, .longest = 5min};
 Evidence::Evidence(const Common& common) : common_(common) {}
 
 Duration Evidence::longest_trip() const {
-    return testimony_stretches * common_.width.stretch_at_most();
+    return testimony_stretches * common_.stretch();
 }
 
 // A console that speaks in this view knows of no later one.
@@ -95,14 +95,12 @@ bool Evidence::has_waited_for_consoles(Timers& timers, Instant since) {
     if (common_.view().number == 0 && have_all_spoken) {
         return true;
     }
-    // Only a silent console may be any distance away.
-    const Duration trip =
-        have_all_spoken ? testimony_stretches * common_.width.likely_stretch() : longest_trip();
+    const Duration trip = longest_trip();
     since += trip;
     if (!timers.reached(since + (have_all_spoken ? testimony_awaited : silent_console_awaited))) {
         return false;
     }
-    return view_change.testimonies().size() == common_.view().source_count() || view_change.go_on() ||
+    return view_change.testimonies().size() == common_.view().source_count() || view_change.waived() ||
            (console_heard_ && timers.reached(*console_heard_ + testimony_awaited + trip)) ||
            timers.reached(since + first_console_awaited);
 }
@@ -130,7 +128,7 @@ void Evidence::update(Timers& timers, Duration crossing) {
         wait.messages_missing.lasted(timers, !all_arrived, messages_awaited + longest_trip());
     const bool is_behind = view_change.knows_of_more_than(timeline.watermarks().commit_point.messages);
     const bool gives_up_checkpoint = wait.checkpoint_missing.lasted(
-        timers, is_behind, checkpoint_awaited + checkpoint_stretches * common_.width.stretch_at_most());
+        timers, is_behind, checkpoint_awaited + checkpoint_stretches * common_.stretch());
     // Each further voter's answer makes the outcome surer, so those missing get the same time.
     const bool is_everyone = view_change.promises().size() == view_change.view().voters.size();
     const Instant stood_from = is_everyone ? moved_ : std::max(moved_, wait.since);

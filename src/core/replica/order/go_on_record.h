@@ -14,7 +14,6 @@ struct GoOnRecord {
     std::uint32_t view_name = 0;
     std::uint64_t serial = 0;  // of two for one view, the greater counts
     std::vector<NodeId> gone;
-    NodeId stand_in{};  // votes alone, if all are gone
     bool operator==(const GoOnRecord&) const = default;
 };
 

@@ -21,13 +21,6 @@ inline constexpr int usual_hops = 30;
 // Beyond this a field is a band, in which many floods are under way at once, in both directions.
 inline constexpr int wide_hops = 50;
 
-// A node's hops to the farthest voter or console.
-struct Farthest {
-    std::size_t living = 0;       // of those that are known to live
-    std::size_t presumed = 0;     // of all
-    bool has_all_voters = false;  // a way to each is known
-};
-
 // Ordering, as a transport sees it. Everything heard must come from a node whose membership has the same
 // number as ours. The hear_ calls are hot, so they only merge; their consequences show after settle().
 class OrderFeed {
@@ -43,10 +36,6 @@ public:
                                                                 Stamp stamp) const = 0;
     // Messages known to exist that are past the commit point.
     [[nodiscard]] virtual std::uint64_t backlog() const = 0;
-    // An order to go on has split the mesh: the history that it gave up is seen to go on too.
-    [[nodiscard]] virtual bool is_split() const { return false; }
-    // The low bits of the log's hash where the first order to go on since that view took effect, or 0.
-    [[nodiscard]] virtual std::uint32_t went_on_at(ViewNumber /*since*/) const { return 0; }
     // A watermark or tally counts a message that has not come. The backlog may not show that, since one that
     // nothing counts yet makes up the number.
     [[nodiscard]] virtual bool lacks_a_message() const = 0;
@@ -61,7 +50,10 @@ public:
     // Sources then publish only multiples of `step` as their clocks, which take fewer bits on air.
     virtual void set_clock_step(Stamp step) = 0;
     virtual void set_siting(const Siting& siting) = 0;
-    virtual void set_farthest(Farthest farthest) = 0;
+    // This node's hops to the farthest voter or console that is known to live.
+    virtual void set_farthest(std::size_t hops) = 0;
+    // A promise has come from about so far.
+    virtual void hear_flood(std::size_t /*hops*/) {}
     // The most that any node has measured, and `usual_hops` at least.
     [[nodiscard]] virtual int width_hops() const = 0;
     // How much longer a flood takes to cross the field than one of the usual width. A wait for something that
@@ -74,11 +66,6 @@ public:
     // That source has answered no challenge from `since` on, nor has any node nearer to it than this one,
     // which is `distance` frames from it, or 0 if beside it.
     virtual void report_absence(SourceIndex /*source_index*/, Stamp /*since*/, unsigned /*distance*/) {}
-    // The one voter that needs this notice, if all goes well. It may go there first, and to all a second
-    // later.
-    [[nodiscard]] virtual std::optional<VoterIndex> addressee(const Notice& /*notice*/) const {
-        return std::nullopt;
-    }
     // The nodes around are catching up after a cut, and will be until then at least. Every node would wait
     // for the watermarks of a source among them, so a dropped console stays out unless it must send.
     virtual void expect_refill_until(Instant /*until*/) {}
@@ -104,9 +91,6 @@ public:
     virtual bool start_over(Instant now) = 0;
     // Only while it yields does it adopt a later view that has parted from its own sitting.
     virtual void set_yielding(bool /*yields*/) {}
-    // Its checkpoints say whether this node has lately seen the order work.
-    virtual void set_works(bool /*works*/) {}
-    virtual void hear_view_of(NodeId /*peer*/, ViewNumber /*view*/) {}
 };
 
 }  // namespace emberline

@@ -41,8 +41,6 @@ std::string describe_pause(const OrderStatus& status) {
         case Pause::changing_view:
             return "The voters are deciding whom to go on with. " +
                    unheard("Not heard from", "After a power cut they wait up to a minute for the consoles.");
-        case Pause::stranded:
-            return "An order to go on has split the mesh, and no console's commands reach this part.";
     }
     return {};
 }
@@ -57,13 +55,9 @@ std::string describe(Alarm alarm) {
         case Alarm::records_damaged:
             return "Saved ordering records were damaged. This node has rejoined as if it had been wiped.";
         case Alarm::views_conflict:
-            return "Two different views were decided, by an order to go on or because disks lost what they "
-                   "had saved. Logs may differ: compare them, and empty the data folders on the wrong side.";
-        case Alarm::split:
-            return "An order to go on has split the mesh into two parts that both run, each with its own "
-                   "view. "
-                   "Export a log of each. Then stop every unit on the wrong side, empty their data folders, "
-                   "and only then start them.";
+            return "Two different views were decided, because disks lost what they had saved. Logs may "
+                   "differ: "
+                   "compare them, and empty the data folders on the wrong side.";
     }
     return {};
 }

@@ -15,7 +15,6 @@ enum class Pause : std::uint8_t {
     sources,        // some consoles' clocks lag
     voters,         // too few voters have confirmed
     changing_view,  // the voters are deciding whom to go on with
-    stranded,       // the mesh is split, and this part has no console
 };
 
 enum class SourceState : std::uint8_t { not_a_console, asking, admitted, signing_off, signed_off };
@@ -25,7 +24,6 @@ enum class Alarm : std::uint8_t {
     no_free_source_index,  // consoles_max consoles are admitted already
     records_damaged,       // ordering's records were lost, so this node starts as if wiped
     views_conflict,  // two different views were decided: more voters had stale disks than is allowed for
-    split,           // an order to go on gave up voters that still run
 };
 
 // What the newest view makes of this very boot.

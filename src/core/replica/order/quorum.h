@@ -12,18 +12,17 @@ public:
         : voters_(voters), is_founding_(is_founding) {}
     explicit Quorum(const View& view) : Quorum(view.voters.size(), view.number == 0) {}
     void add(Memory memory);
-    // An order to go on says that these answers are all that there will be.
-    void waive() { is_waived_ = true; }
+    // An order to go on says that these answers are all that there will be. It takes a majority with
+    // their disks, which meets every other quorum.
+    void waive() { is_waived_ = answers_ - blank_ >= majority(); }
 
     [[nodiscard]] bool is_reached() const { return is_waived_ || needs_no_waiver(); }
     [[nodiscard]] bool needs_no_waiver() const { return lacking() == 0; }
     // How many of these voters could be lost, whichever they are. Below zero, how many more must answer.
     [[nodiscard]] int spare() const;
-    // Some have restarted or are gone, and too few others have answered to vouch for all that was ever
+    // Some have restarted, and too few others have answered to vouch for all that was ever
     // stable.
-    [[nodiscard]] bool rests_on_disks() const {
-        return (restarted_ > 0 || is_waived_) && !has_named_majority();
-    }
+    [[nodiscard]] bool rests_on_disks() const { return restarted_ > 0 && !has_named_majority(); }
     [[nodiscard]] bool has_named_majority() const { return answers_ - restarted_ >= majority(); }
     [[nodiscard]] std::size_t answers() const { return answers_; }
 

@@ -18,10 +18,7 @@ constexpr const char* commit_point_key = "order/frontier";
 constexpr const char* proposal_key = "order/proposal";
 constexpr const char* boots_key = "order/boots";
 constexpr const char* vote_key = "order/vote";
-constexpr const char* go_on_vote_key = "order/go-on-vote";
-constexpr const char* go_on_proposal_key = "order/go-on-proposal";
 constexpr const char* probation_key = "order/probation";
-constexpr const char* dead_end_key = "order/dead-end";
 constexpr const char* strikes_key = "order/strikes";
 constexpr const char* width_key = "order/width";
 
@@ -52,23 +49,7 @@ void load(const Records& records, const std::string& key, T& value) {
     }
 }
 
-void save_if_any(WriteQueue& writes, const char* key, const auto& value) {
-    if (value) {
-        writes.put(key, encode(*value));
-    } else {
-        writes.erase(key);
-    }
-}
-
 }  // namespace
-
-void write(BitWriter& out, const GoOnProposal& saved) {
-    write_all(out, saved.electorate, saved.proposal);
-}
-
-void read(BitReader& in, GoOnProposal& saved) {
-    read_all(in, saved.electorate, saved.proposal);
-}
 
 void refuse_record(const std::string& key) {
     throw InputError(fmt::format("the saved record {} is intact, but not in this program's format", key));
@@ -87,16 +68,16 @@ Saved read_records(const Records& records, const NodeConfig& config) {
     load(records, proposal_key, saved.proposal);
     load(records, boots_key, saved.boots);
     load(records, vote_key, saved.vote);
-    load(records, go_on_vote_key, saved.go_on_vote);
-    load(records, go_on_proposal_key, saved.go_on_proposal);
-    load(records, strikes_key, saved.strikes);
-    std::uint64_t width = 0;
-    load(records, width_key, width);
-    saved.width = {width / 2, width % 2 != 0};
-    saved.on_probation = records.contains(probation_key);
-    if (const auto rivals = records.find(dead_end_key); rivals != records.end()) {
-        saved.dead_end = decode<std::vector<NodeId>>(rivals->second).value_or(std::vector<NodeId>{});
+    if (saved.decision && !next_view(saved.committed_state.view, *saved.decision)) {
+        saved.decision.reset();
     }
+    if (saved.vote.accepted && saved.vote.accepted->decision.parent == 0) {
+        saved.vote.accepted.reset();
+    }
+    load(records, strikes_key, saved.strikes);
+    load(records, width_key, saved.width_steps);
+    saved.width_steps /= 2;  // the lowest bit is unused
+    saved.on_probation = records.contains(probation_key);
     for (const auto& [key, value] : records_under(records, message_prefix)) {
         load(records, key, saved.messages.emplace_back());
     }
@@ -105,6 +86,10 @@ Saved read_records(const Records& records, const NodeConfig& config) {
 
 Records boot_records(const std::vector<BootId>& boots) {
     return {{boots_key, encode(boots)}};
+}
+
+Records width_records(std::uint64_t steps) {
+    return {{width_key, encode(2 * steps)}};
 }
 
 void RecordKeeper::save_views(const CommittedState& committed_state,
@@ -141,33 +126,23 @@ WriteId RecordKeeper::save_vote(const Vote& vote) {
     return writes_.put(vote_key, encode(vote));
 }
 
-WriteId RecordKeeper::save_go_on_vote(const Vote& vote) {
-    return writes_.put(go_on_vote_key, encode(vote));
-}
-
-WriteId RecordKeeper::save_go_on_proposal(const GoOnProposal& proposal) {
-    return writes_.put(go_on_proposal_key, encode(std::optional{proposal}));
-}
-
-void RecordKeeper::erase_go_on() {
-    writes_.erase(go_on_vote_key);
-    writes_.erase(go_on_proposal_key);
+void RecordKeeper::erase_views() {
+    for (const char* key :
+         {views_key, commit_point_key, proposal_key, boots_key, vote_key, probation_key, strikes_key}) {
+        writes_.erase(key);
+    }
 }
 
 void RecordKeeper::save_probation(bool on_probation) {
-    save_if_any(writes_, probation_key, on_probation ? std::optional<std::uint64_t>{1} : std::nullopt);
-}
-
-void RecordKeeper::save_dead_end(const std::optional<std::vector<NodeId>>& rivals) {
-    save_if_any(writes_, dead_end_key, rivals);
+    on_probation ? writes_.put(probation_key, encode(std::uint64_t{1})) : writes_.erase(probation_key);
 }
 
 void RecordKeeper::save_strikes(std::uint64_t strikes) {
     writes_.put(strikes_key, encode(strikes));
 }
 
-void RecordKeeper::save_width(SavedWidth width) {
-    writes_.put(width_key, encode(2 * width.steps + (width.is_known ? 1 : 0)));
+void RecordKeeper::save_width(std::uint64_t steps) {
+    writes_.put(width_key, width_records(steps).at(width_key));
 }
 
 }  // namespace emberline::ordering

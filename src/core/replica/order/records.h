@@ -11,20 +11,6 @@ namespace emberline::ordering {
 // Enough to remember the named boot of a voter that restarts again and again with no quorum in reach.
 inline constexpr std::size_t boots_kept = 32;
 
-struct SavedWidth {
-    std::uint64_t steps = 0;  // each makes the field a tenth wider than usual
-    bool is_known = false;    // or else it may be wider
-    bool operator==(const SavedWidth&) const = default;
-};
-
-// A proposal in the own ballot of an order to go on.
-struct GoOnProposal {
-    std::uint64_t electorate = 0;
-    Proposal proposal;
-};
-void write(BitWriter& out, const GoOnProposal& saved);
-void read(BitReader& in, GoOnProposal& saved);
-
 struct Saved {
     CommittedState committed_state;
     std::optional<Decision> decision;  // it ended the committed state's view, at a cut not yet reached
@@ -32,17 +18,15 @@ struct Saved {
     std::vector<Message> messages;
     std::vector<BootId> boots;  // that used this disk, oldest first
     Vote vote;
-    Vote go_on_vote;
-    std::optional<GoOnProposal> go_on_proposal;
     std::uint64_t strikes = 0;
     bool on_probation = false;
-    std::optional<std::vector<NodeId>> dead_end;  // the voters of the history that makes this one so
-    SavedWidth width;
+    std::uint64_t width_steps = 0;  // each makes the field a tenth wider than usual
 };
 
 [[noreturn]] void refuse_record(const std::string& key);
 [[nodiscard]] Saved read_records(const Records& records, const NodeConfig& config);
 [[nodiscard]] Records boot_records(const std::vector<BootId>& boots);
+[[nodiscard]] Records width_records(std::uint64_t steps);
 
 class RecordKeeper {
 public:
@@ -55,13 +39,11 @@ public:
     void erase_message(const Message& message);
     void save_boots(const std::vector<BootId>& boots);
     WriteId save_vote(const Vote& vote);
-    WriteId save_go_on_vote(const Vote& vote);
-    WriteId save_go_on_proposal(const GoOnProposal& proposal);
-    void erase_go_on();
+    // All that it has said and saved in views, but for messages.
+    void erase_views();
     void save_probation(bool on_probation);
-    void save_dead_end(const std::optional<std::vector<NodeId>>& rivals);
     void save_strikes(std::uint64_t strikes);
-    void save_width(SavedWidth width);
+    void save_width(std::uint64_t steps);
 
     [[nodiscard]] bool is_durable(WriteId write) const { return writes_.is_durable(write); }
     [[nodiscard]] std::optional<WriteId> under_way() const { return writes_.under_way(); }

@@ -18,7 +18,8 @@ RecoveryReporter::RecoveryReporter(const Common& common) : common_(common) {
 
 bool RecoveryReporter::is_source_closed() const {
     const ViewChangeState& view_change = common_.view_change;
-    return has_testified_ || (view_change.is_view_frozen() && view_change.latest_round().rests_on_disks());
+    return has_testified_ || view_change.prepares_history() ||
+           (view_change.is_view_frozen() && view_change.latest_round().rests_on_disks());
 }
 
 void RecoveryReporter::testify(const Testimony& testimony) {
@@ -29,7 +30,9 @@ void RecoveryReporter::testify(const Testimony& testimony) {
 void RecoveryReporter::step_restarted() {
     const View& view = common_.view();
     const std::optional<SourceIndex> source_index = view.source_index_of(common_.self.node);
-    if (has_testified_ || !source_index || !common_.view_change.latest_round().rests_on_disks()) {
+    const ViewChangeState& view_change = common_.view_change;
+    if (has_testified_ || !source_index ||
+        !(view_change.prepares_history() || view_change.latest_round().rests_on_disks())) {
         return;
     }
     // A disk that knows nothing past the view's start says so, and spares the leader its wait.

@@ -1,6 +1,7 @@
 #include "core/replica/order/roll_call.h"
 
 #include "core/replica/order/agenda.h"
+#include "core/replica/order/seats.h"
 
 namespace emberline::ordering {
 
@@ -36,7 +37,7 @@ void RollCall::call_those_that_stay(Timers& timers, Duration turn) {
     }
 }
 
-void RollCall::step(Timers& timers, Duration turn, VoterSet unheard) {
+void RollCall::step(Timers& timers, Duration turn) {
     ViewChangeState& view_change = common_.view_change;
     call_those_that_stay(timers, turn);
     if (std::exchange(call_seen_, view_change.call().number) != view_change.call().number) {
@@ -52,6 +53,7 @@ void RollCall::step(Timers& timers, Duration turn, VoterSet unheard) {
         unfrozen &= ~bit(voter_index);
     }
     const Watermarks& watermarks = common_.timeline.watermarks();
+    const VoterSet unheard = common_.seats.unheard(timers);
     const VoterSet uncalled = (common_.voter_watch.lost(timers, watermarks) | unheard) & unfrozen & ~silent;
     Duration gap{};
     if ((uncalled & (unheard | ~view_change.call().voter_indexes)) == 0) {

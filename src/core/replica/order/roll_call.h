@@ -5,14 +5,13 @@
 
 namespace emberline::ordering {
 
-// Calls the voters that seem lost. Sources do it in turn, or with no source the voters themselves.
+// Calls the voters that fail to confirm, or are long unheard. Sources and voters do it in turn.
 class RollCall {
 public:
     explicit RollCall(const Common& common) : common_(common) {}
 
     void start_view() { voters_lost_.reset(); }
-    // `unheard` are called beside those that fail to confirm.
-    void step(Timers& timers, Duration turn, VoterSet unheard = 0);
+    void step(Timers& timers, Duration turn);
     // Whoever has not answered the last call has had time to.
     [[nodiscard]] bool is_over() const { return is_over_; }
 

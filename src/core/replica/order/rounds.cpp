@@ -23,12 +23,6 @@ bool has_answered(const Answers& answers, VoterIndex voter_index, std::uint64_t 
     const auto answer = answers.find(voter_index);
     return answer != answers.end() && answer->second.ballot.round >= round;
 }
-const std::optional<Proposal>& proposal_to_weigh(const ViewChangeState& view_change,
-                                                 const Proposal* adopted) {
-    const bool is_past_view = view_change.proposal() || (adopted != nullptr && adopted->decision.goes_on);
-    return is_past_view ? view_change.proposal() : view_change.proposal_of_view();
-}
-
 }  // namespace
 
 bool Rounds::is_in_round(VoterIndex voter_index, std::uint64_t round) const {
@@ -79,8 +73,7 @@ bool Rounds::has_failed(Timers& timers, Ballot ballot) {
     for (VoterIndex voter_index = 0; voter_index < view.voter_index_count(); ++voter_index) {
         present |= is_in_round(voter_index, ballot.round) ? bit(voter_index) : 0;
     }
-    saw_majority_ = std::cmp_greater_equal(std::popcount(present), view.majority()) ||
-                    common_.view_change.are_all_survivors(present);
+    saw_majority_ = std::cmp_greater_equal(std::popcount(present), view.majority());
     const bool led = is_in_round(leader_voter_index(view, ballot.round), ballot.round);
     const Duration length = (led ? round_crossings * lag_.crossing() : leaderless_round_time) +
                             std::min(2 * rounds_failed_, extra_crossings_max) * lag_.crossing();
@@ -157,7 +150,7 @@ std::optional<Decision> Rounds::choose_decision(Ballot ballot, bool rests_on_dis
     }
     // The voters may have forgotten that they chose it. Adopting any proposal is safe, but only one that can
     // be filled will ever be accepted.
-    if (const std::optional<Proposal>& heard = proposal_to_weigh(common_.view_change, adopted);
+    if (const std::optional<Proposal>& heard = common_.view_change.proposal();
         rests_on_disks && heard && (adopted == nullptr || heard->ballot > adopted->ballot)) {
         if (timeline.can_fill(heard->decision)) {
             adopted = &*heard;
@@ -179,15 +172,11 @@ std::optional<Decision> Rounds::choose_decision(Ballot ballot, bool rests_on_dis
     }
     // A cut may leave no witness for some of its consoles. By now they have been silent for seconds.
     const SourceSet cut_off_too = absences_.sure() != 0 ? absences_.doubtful() & lag_.suspects() : 0;
-    Decision decision =
-        rests_on_disks && !common_.view().sources.empty()
-            ? timeline.end_at_proofs(change_after_testimony(common_.view_change))
-            : timeline.end_past_dropped(
-                  cut.through,
-                  next_change(common_.view_change, source_indexes_to_drop() | cut_off_too, lag_.suspects()));
-    // A wiped node is in view 0 too, and what it founds must not outrank the mesh that it has not heard.
-    decision.goes_on = common_.view_change.go_on() && common_.view().number > 0;
-    return decision;
+    return rests_on_disks && !common_.view().sources.empty()
+               ? timeline.end_at_proofs(change_after_testimony(common_.view_change))
+               : timeline.end_past_dropped(
+                     cut.through, next_change(common_.view_change, source_indexes_to_drop() | cut_off_too,
+                                              lag_.suspects()));
 }
 
 void Rounds::lead(Timers& timers, Ballot ballot) {

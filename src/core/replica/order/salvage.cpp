@@ -77,6 +77,12 @@ void Salvage::keep(std::vector<SkippedMessage> messages, LogIndex through) {
     }
 }
 
+void Salvage::forget() {
+    for (const auto& [rank, kept] : std::exchange(kept_, {})) {
+        writes_.erase(key_of(kept.skipped));
+    }
+}
+
 void Salvage::release(std::optional<LogIndex> gap) {
     // This is not worth a write of its own, which could delay a stamp.
     if (!is_full() && (writes_.is_durable(writes_.newest()) || writes_.under_way() == writes_.newest())) {

@@ -30,6 +30,8 @@ public:
     // Call this whenever the log's tip may have moved.
     void follow_tip(Instant now);
     void step(Timers& timers);
+    // What it has kept is of a history that this node leaves.
+    void forget();
 
 private:
     using Rank = std::pair<Stamp, NodeId>;

@@ -4,6 +4,14 @@
 
 namespace emberline::ordering {
 
+namespace {
+// With no source a live voter's `held` follows the time, and rides on hellos: slowly, but at no cost.
+// With much less patience, live voters would be called so often that the idle bound broke.
+constexpr Duration unheard_max = std::chrono::seconds{70};
+// The last pulse's outcome goes to its source, and the next one's message, clocks, votes and outcome follow.
+constexpr int unheard_stretches = 5;
+}  // namespace
+
 void Seats::Seat::hear(Instant now, Stamp given) {
     if (!sign || given > sign->given) {
         sign = Sign{given, now};
@@ -35,7 +43,7 @@ void Seats::start_view(Instant now, Stamp mesh_time, const View& view) {
     const ViewChangeState& ended = common_.view_change;
     // An answer outlives its boot, so only those of the round that ended the view count.
     const auto is_among = [&](const auto& answers, NodeId node) {
-        const std::optional<VoterIndex> voter_index = ended.voter_index_of(node);
+        const std::optional<VoterIndex> voter_index = ended.view().voter_index_of(node);
         const auto answer = voter_index ? answers.find(*voter_index) : answers.end();
         return ended.decision() && ended.is_view_frozen() && answer != answers.end() &&
                answer->second.ballot.round >= ended.latest_round_number();
@@ -43,7 +51,7 @@ void Seats::start_view(Instant now, Stamp mesh_time, const View& view) {
     const std::vector<Seat> before = std::exchange(seats_, {});
     for (const Member& voter : view.voters) {
         const auto known = std::ranges::find(before, voter.node, &Seat::node);
-        Seat& seat = seats_.emplace_back(known == before.end() ? Seat{.node = voter.node} : *known);
+        Seat& seat = seats_.emplace_back(known == before.end() ? Seat{voter.node, now} : *known);
         if (is_among(ended.promises(), voter.node) || is_among(ended.acceptances(), voter.node)) {
             seat.hear(now, mesh_time);
             seat.called.reset();
@@ -57,6 +65,10 @@ void Seats::update(Instant now, Stamp mesh_time) {
     const ViewChangeState& view_change = common_.view_change;
     const auto& held = common_.timeline.watermarks().held;
     const VoterSet silent = silent_voter_indexes(view_change);
+    if (const std::uint64_t ordered = common_.timeline.watermarks().commit_point.messages;
+        std::exchange(ordered_, ordered) != ordered) {
+        ordered_at_ = now;
+    }
     mesh_time_zero_ = now - mesh_time * stamp_tick;
     for (VoterIndex voter_index = 0; voter_index < seats_.size(); ++voter_index) {
         Seat& seat = seats_[voter_index];
@@ -87,6 +99,17 @@ VoterSet Seats::unknown() const {
 
 VoterSet Seats::missing(Instant now) const {
     return where([&](const Seat& seat) { return is_missing(seat, now); });
+}
+
+VoterSet Seats::unheard(Timers& timers) const {
+    const Duration patience = unheard_max + unheard_stretches * common_.stretch();
+    if (common_.view().number == 0 || common_.view_change.is_view_frozen() ||
+        !timers.reached(ordered_at_ + patience)) {
+        return 0;
+    }
+    return where([&](const Seat& seat) {
+        return timers.reached((seat.sign ? seat.sign->heard : seat.seated) + patience);
+    });
 }
 
 VoterSet Seats::staying() const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "core/replica/order/common.h"
+#include "core/replica/order/timers.h"
 
 namespace emberline::ordering {
 
@@ -20,6 +21,9 @@ public:
     [[nodiscard]] VoterSet unknown() const;
     // They have let a call go unanswered, in this view or an earlier one, and given no sign since.
     [[nodiscard]] VoterSet missing(Instant now) const;
+    // They have long given no sign, and nothing has been ordered that they could be judged by. None once the
+    // view is frozen, since its ballot shows who answers.
+    [[nodiscard]] VoterSet unheard(Timers& timers) const;
     // They live, owe no answer, and are not about to be switched off.
     [[nodiscard]] VoterSet staying() const;
     // When all but the unknown and `lost` are known to have lived.
@@ -32,6 +36,7 @@ private:
     };
     struct Seat {
         NodeId node = no_node;
+        Instant seated;
         std::optional<Sign> sign;
         std::optional<Instant> called;  // and it has yet to answer
 
@@ -45,6 +50,8 @@ private:
 
     const Common& common_;
     Instant booted_;
+    std::uint64_t ordered_ = 0;  // messages
+    Instant ordered_at_ = booted_;
     std::vector<Seat> seats_;  // by voter index
     Instant mesh_time_zero_;   // a node that has just started may hear signs before it knows the time
 };

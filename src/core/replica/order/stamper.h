@@ -34,7 +34,7 @@ public:
 
     [[nodiscard]] bool has_room() const;
     // A command stamped now could only wait with the others. Unstamped it burdens no other node, and can
-    // still expire or be overtaken.
+    // still expire.
     [[nodiscard]] bool is_order_stalled() const;
     [[nodiscard]] bool is_far_ahead_of(Stamp mesh_time) const;
     void stamp_command(Instant now, Stamp mesh_time);

@@ -52,6 +52,7 @@ void Timeline::add_message(Message message, bool saved) {
     if (const Message* added = pool_.add(std::move(message), saved)) {
         newest_clock_ = std::max(newest_clock_, added->stamp);
         newest_work_ = std::max(newest_work_, added->stamp);
+        arrivals_.count += added->kind != MessageKind::control ? 1 : 0;
         look_for_plan(*added);
         source_indexes_with_news_ |= bit(added->source_index);
         news_ |= holding_news;
@@ -178,6 +179,7 @@ void Timeline::order_through(Stamp stamp) {
         committed_state_.count(*message);
         if (message->kind != MessageKind::control) {
             log_.append(committed_state_.view.sources[message->source_index].member.node, *message);
+            arrivals_.last_ordered = message->stamp;
         }
         if (message->source_index < source_indexes_.size()) {
             source_indexes_[message->source_index].history.add(message->stamp);

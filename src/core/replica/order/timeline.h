@@ -1,8 +1,8 @@
 #pragma once
 
-#include <functional>
 #include <utility>
 
+#include "core/replica/order/arrivals.h"
 #include "core/replica/order/claims.h"
 #include "core/replica/order/pool.h"
 #include "core/replica/order/source_history.h"
@@ -24,8 +24,7 @@ public:
         Change change;
     };
 
-    Timeline(const Saved& saved, RecordKeeper& records, OrderLog& log, const Caps& caps,
-             std::function<void(ViewNumber)> on_history);
+    Timeline(const Saved& saved, RecordKeeper& records, OrderLog& log, const Caps& caps);
 
     [[nodiscard]] const View& view() const { return next_ ? *next_ : committed_state_.view; }
     [[nodiscard]] bool has_reached_view() const { return !next_; }
@@ -40,6 +39,7 @@ public:
     // Once every source's clock has passed this, every message known to exist can be held.
     [[nodiscard]] Stamp newest_work() const { return newest_work_; }
     [[nodiscard]] Stamp last_ordered() const { return last_ordered_; }
+    [[nodiscard]] const OrderArrivals& arrivals() const { return arrivals_; }
     [[nodiscard]] std::uint64_t backlog() const { return backlog_; }
     [[nodiscard]] bool lacks_a_message() const;
     [[nodiscard]] std::optional<std::uint64_t> count_at(SourceIndex source_index, Stamp stamp) const;
@@ -100,16 +100,16 @@ public:
     [[nodiscard]] Decision end_past_dropped(Stamp least, Change change) const;
     // False if it cannot be applied, or not until the present view is reached.
     bool decide(const Decision& decision);
+    // Ends the view without a ballot, as a new history does. The next has no source, and only that voter.
+    // So many stamps up to its start are left unused.
+    void end_alone(Member voter, Stamp room = 0);
 
-    [[nodiscard]] Checkpoint checkpoint() const {
-        return {committed_state_, log_.tip(), decision_, is_dead_end_, works_};
-    }
-    void set_works(bool works) { works_ = works; }
-    void set_dead_end(bool is_dead_end) { is_dead_end_ = is_dead_end; }
+    [[nodiscard]] Checkpoint checkpoint() const { return {committed_state_, log_.tip(), decision_}; }
     // Returns the pooled commands that are in the order, and that it leapt over.
     std::vector<SkippedMessage> adopt(const Checkpoint& checkpoint);
     // Forgets its history, of which the log has delivered nothing.
     void start_over(const View& founding_view);
+    void discard_pool() { pool_.discard_through(stamp_max); }
     void set_yielding(bool yields) { yields_ = yields; }  // as in OrderFeed
 
 private:
@@ -144,8 +144,6 @@ private:
 
     RecordKeeper& records_;
     OrderLog& log_;
-    std::function<void(ViewNumber)> on_history_;
-    ViewNumber history_ = 0;
     CommittedState committed_state_;
     std::optional<Decision> decision_;  // it ended the committed state's view
     std::optional<View> next_;          // and made this one
@@ -161,11 +159,10 @@ private:
     Stamp newest_clock_ = 0;
     Stamp newest_work_ = 0;
     Stamp last_ordered_ = 0;
+    OrderArrivals arrivals_;
     std::uint64_t backlog_ = 0;
     bool forked_ = false;
     bool yields_ = false;
-    bool is_dead_end_ = false;
-    bool works_ = false;
     bool has_seen_other_history_ = false;  // which does not keep it from following its own
 };
 

@@ -1,6 +1,5 @@
 // How the timeline moves from one view to another: at boot, by a decision, or by a checkpoint.
 #include "core/base/require.h"
-#include "core/replica/order/histories.h"
 #include "core/replica/order/timeline.h"
 
 namespace emberline::ordering {
@@ -12,20 +11,11 @@ bool lacks_sitting_of(const View& later, const View& ours) {
     return are_two_sittings(sitting_at(later.sittings, ours.number), sitting_at(ours.sittings, ours.number));
 }
 
-// An order to go on that did not end our sitting may be a drill's, whose last card has no working order.
-bool leads_astray(const Checkpoint& checkpoint, const View& ours, bool is_provisional) {
-    const View& theirs = checkpoint.committed_state.view;
-    return are_of_two_histories(theirs.number, ours.number) &&
-           (checkpoint.is_dead_end ||
-            (!is_provisional && !checkpoint.order_works && lacks_sitting_of(theirs, ours)));
-}
 }  // namespace
 
-Timeline::Timeline(const Saved& saved, RecordKeeper& records, OrderLog& log, const Caps& caps,
-                   std::function<void(ViewNumber)> on_history)
+Timeline::Timeline(const Saved& saved, RecordKeeper& records, OrderLog& log, const Caps& caps)
     : records_(records),
       log_(log),
-      on_history_(std::move(on_history)),
       committed_state_(saved.committed_state),
       pool_(records, caps.pooled_messages),
       claims_max_(caps.open_claims) {
@@ -47,10 +37,6 @@ Timeline::Timeline(const Saved& saved, RecordKeeper& records, OrderLog& log, con
 // it.
 void Timeline::start_view(SourceSet source_indexes_new) {
     const View& newest = view();
-    const ViewNumber history = decision_ && decision_->goes_on ? newest.number : history_of(newest);
-    if (std::exchange(history_, history) != history && on_history_) {
-        on_history_(history);
-    }
     membership_ = {.number = newest.number,
                    .start = newest.start.through,
                    .source_indexes_changed = newest.source_indexes_changed,
@@ -219,11 +205,32 @@ bool Timeline::decide(const Decision& decision) {
     return true;
 }
 
+void Timeline::end_alone(Member voter, Stamp room) {
+    // A cut that it cannot fill is given up, with all that came after it.
+    if (std::exchange(next_, std::nullopt)) {
+        decision_.reset();
+        discard_pool();
+        watermarks_.holding = watermarks_.commit_point;
+        start_view(all_source_indexes);
+    }
+    advance();
+    Change change{.dropped = view().source_indexes_in_use()};
+    for (VoterIndex seat = 0; !view().has_spare_founders() && seat < view().voter_index_count(); ++seat) {
+        change.seated.push_back({seat, {}});
+    }
+    change.seated.push_back({0, voter});
+    const bool has_ended = decide(view().sources.empty() ? end_at(watermarks_.commit_point.through, change)
+                                                         : end_at_proofs(change));
+    require(has_ended && has_reached_view(), "a node has all that it can prove");
+    if (room > 0) {
+        require(decide(end_at(watermarks_.commit_point.through + room, {})) && has_reached_view(),
+                "a view with no source can end anywhere");
+    }
+}
+
 void Timeline::reach_view() {
     View next = std::exchange(next_, std::nullopt).value();
-    if (std::exchange(decision_, std::nullopt).value().goes_on) {
-        record_resumption(next, committed_state_.view, log_.tip());
-    }
+    decision_.reset();
     committed_state_.enter(std::move(next));
     records_.save_views(committed_state_, decision_);
     for (std::size_t source_index = 0; source_index < source_indexes_.size(); ++source_index) {
@@ -242,22 +249,19 @@ void Timeline::order_up_to(Tally stable) {
     advance();
 }
 
-// In one history, a later view has all the messages of an earlier one. An order to go on can begin another.
+// In one history, a later view has all the messages of an earlier one. Old disks can fork it.
 bool Timeline::is_of_other_history(const Checkpoint& checkpoint) const {
     const CommittedState& theirs = checkpoint.committed_state;
     const bool may_differ = log_.tip().index > checkpoint.position.index ||
                             are_two_foundings(theirs.view.founding, view().founding) ||
-                            !committed_state_.may_precede(theirs) ||
-                            (history_of(theirs.view) != history_of(committed_state_.view) &&
-                             !leads_to(checkpoint, committed_state_, log_.tip()));
+                            !committed_state_.may_precede(theirs);
     return theirs.view.number > view().number &&
            (may_differ || watermarks_.commit_point.messages > theirs.commit_point.tally.messages);
 }
 
-// That view is later, and does not come from this one. An order to go on says itself which views lead to it.
+// That view is later, and does not come from this one.
 bool Timeline::has_parted_from(const View& theirs) const {
-    return theirs.number > view().number && !are_of_two_histories(theirs.number, view().number) &&
-           lacks_sitting_of(theirs, view());
+    return theirs.number > view().number && lacks_sitting_of(theirs, view());
 }
 
 void Timeline::forget_history() {
@@ -286,9 +290,6 @@ std::vector<SkippedMessage> Timeline::adopt(const Checkpoint& checkpoint) {
     const View& theirs = checkpoint.committed_state.view;
     const Tally commit_point = checkpoint.committed_state.commit_point.tally;
     const auto knows = [&](const View& ours) { return theirs.number == ours.number; };
-    if (leads_astray(checkpoint, view(), log_.is_provisional())) {
-        return {};
-    }
     if (log_.is_provisional() && theirs.number > view().number &&
         (forked_ || is_of_other_history(checkpoint) || has_parted_from(theirs))) {
         start_over_at(checkpoint);
@@ -302,8 +303,7 @@ std::vector<SkippedMessage> Timeline::adopt(const Checkpoint& checkpoint) {
         return {};
     }
     if (is_of_other_history(checkpoint)) {
-        has_seen_other_history_ =
-            has_seen_other_history_ || history_of(theirs) == history_of(committed_state_.view);
+        has_seen_other_history_ = true;
         return {};
     }
     if (next_ && knows(committed_state_.view) && commit_point.through > membership_.start) {
@@ -326,7 +326,6 @@ std::vector<SkippedMessage> Timeline::adopt(const Checkpoint& checkpoint) {
         return {};
     }
     std::vector<SkippedMessage> skipped = ordered_in(checkpoint.committed_state);
-    has_seen_other_history_ = has_seen_other_history_ && !is_left_behind(view().number, theirs.number);
     jump_to(checkpoint);
     return skipped;
 }
@@ -371,6 +370,7 @@ void Timeline::jump_to(const Checkpoint& checkpoint) {
         decision_.reset();
     }
     committed_state_ = checkpoint.committed_state;
+    arrivals_ = {.count = arrivals_.count + 1};
     watermarks_.holding = watermarks_.commit_point = committed_state_.commit_point.tally;
     pool_.discard_through(watermarks_.commit_point.through);
 

@@ -2,7 +2,6 @@
 
 #include <xxhash.h>
 
-#include <limits>
 #include <numeric>
 #include <utility>
 
@@ -140,24 +139,13 @@ bool fits(const View& view, const Change& change) {
     return change_sources(changed, change) && change_voters(changed, change);
 }
 
-// Orders to go on at both sides of a cut must not lead to the same numbers, or the two sides' frames would
-// mix.
-ViewNumber number_after(const View& view, const Decision& decision) {
-    if (!decision.goes_on) {
-        return view.number + 1;
-    }
-    constexpr ViewNumber leaps_to_spare = 16;  // so the spread shrinks before the numbers run out
-    const ViewNumber spread = (std::numeric_limits<ViewNumber>::max() - view.number) / leaps_to_spare + 1;
-    return view.number + go_on_view_step + hash(encode(decision), 0) % spread;
-}
-
 std::optional<View> next_view(const View& view, const Decision& decision) {
     if (decision.parent != view.name || decision.counts.size() != view.sources.size() ||
         !has_fitting_ends(view, decision)) {
         return std::nullopt;
     }
     View next = view;
-    next.number = number_after(view, decision);
+    next.number = view.number + 1;
     next.name = hash(encode(decision), 0);
     next.founding = view.number == 0 ? next.name : view.founding;
     next.start = cut_of(view, decision);

@@ -50,18 +50,6 @@ struct Source {
     }
 };
 
-// Where an order to go on took effect. The log there includes what that order kept of the
-// pending commands, so a history that was given up may be shorter, and yet differ.
-struct Resumption {
-    ViewNumber follows = 0;  // the view of the one before, or 0
-    ViewNumber ended = 0;
-    ViewNumber view = 0;
-    std::vector<Stamp> ends;  // by source index of the ended view: it kept the messages up to here
-    LogPosition tip;          // at the new view's start
-};
-// A node that has missed more must be emptied.
-inline constexpr std::size_t resumptions_max = 8;
-
 struct View {
     ViewNumber number = 0;
     std::uint32_t name = 0;       // a hash of every decision so far
@@ -69,8 +57,7 @@ struct View {
     std::vector<Source> sources;  // by source index
     std::vector<Member> voters;   // by voter index
     SourceSet source_indexes_changed = 0;
-    std::vector<Stamp> ends;              // as in the decision that made it, but not relative
-    std::vector<Resumption> resumptions;  // oldest first; each is added when its view is reached
+    std::vector<Stamp> ends;  // as in the decision that made it, but not relative
     // The name of the first view that was decided. 0 before that, and in a mesh founded before disk format 4.
     std::uint32_t founding = 0;
     std::vector<Sitting> sittings;  // oldest first; none that began before disk format 5
@@ -116,11 +103,9 @@ struct Decision {
     // By source index, unless all end at the cut, which is the last of these. Only a dropped source may end
     // sooner. So a message may be void although it lies before the cut.
     std::vector<Stamp> ends;
-    bool goes_on = false;  // it was proposed under an order to go on
 };
 
 [[nodiscard]] View founding_view(const NodeConfig& config);
-[[nodiscard]] ViewNumber number_after(const View& view, const Decision& decision);
 // Nothing if the decision does not fit the view.
 [[nodiscard]] std::optional<View> next_view(const View& view, const Decision& decision);
 [[nodiscard]] bool fits(const View& view, const Change& change);

@@ -1,6 +1,5 @@
-// A notice's `detail` is the number of its view; a decision's is that of the view that it makes, and a vote
-// in an order's own ballot names that order. The rest is written relative to that view, since every notice
-// crosses the whole mesh.
+// A notice's `detail` is the number of its view; a decision's is that of the view that it makes. The rest is
+// written relative to that view, since every notice crosses the whole mesh.
 #include "core/replica/order/view_change_state.h"
 
 #include <ranges>
@@ -12,7 +11,6 @@ namespace emberline::ordering {
 namespace {
 
 constexpr unsigned hops_order = 3;
-constexpr std::uint64_t order_mark = bit(63);
 constexpr std::uint64_t witness_distance_max = 63;
 // Time for a roll call to end, and for a plan or a round after it.
 constexpr Stamp offer_life = std::chrono::seconds{30} / stamp_tick;
@@ -58,17 +56,13 @@ bool is_vote(Topic topic) {
 
 }  // namespace
 
-ViewChangeState::ViewChangeState(GossipStore& gossip_store, View view, GoOnReader read_go_on, Refusal refuses)
-    : gossip_store_(gossip_store),
-      read_go_on_(std::move(read_go_on)),
-      refuses_(std::move(refuses)),
-      view_(std::move(view)) {}
+ViewChangeState::ViewChangeState(GossipStore& gossip_store, View view, GoOnReader read_go_on)
+    : gossip_store_(gossip_store), read_go_on_(std::move(read_go_on)), view_(std::move(view)) {}
 
 void ViewChangeState::start_view(const View& view) {
     const bool starts_over = view.number < view_.number;
     view_ = view;
     facts_ = {};
-    drop_order_box();
     news_ = true;
     std::vector<NoticeKey> outdated;
     for (const auto& [key, notice] : gossip_store_.notices()) {
@@ -77,16 +71,6 @@ void ViewChangeState::start_view(const View& view) {
         }
     }
     for (const NoticeKey& key : outdated) {
-        gossip_store_.retire(key);
-    }
-}
-
-void ViewChangeState::drop_order_box() {
-    facts_.order_box = {};
-    std::vector<NoticeKey> votes;
-    std::ranges::copy_if(gossip_store_.notices() | std::views::keys, std::back_inserter(votes),
-                         [](const NoticeKey& key) { return is_vote(key.topic) && key.detail >= order_mark; });
-    for (const NoticeKey& key : votes) {
         gossip_store_.retire(key);
     }
 }
@@ -139,48 +123,19 @@ Quorum ViewChangeState::latest_round() const {
     });
 }
 
-std::optional<VoterIndex> ViewChangeState::voter_index_of(NodeId node) const {
-    if (stand_in() != no_node) {
-        return node == stand_in() ? std::optional<VoterIndex>{0} : std::nullopt;
-    }
-    const std::optional<VoterIndex> seat = view_.voter_index_of(node);
-    return seat && open_ballot() != 0 && (facts_.go_on.value().gone & bit(*seat)) != 0 ? std::nullopt : seat;
-}
-
-bool ViewChangeState::are_all_survivors(VoterSet voter_indexes) const {
-    return facts_.go_on && voter_indexes != 0 &&
-           (voter_indexes | facts_.go_on->gone) == bit(view_.voters.size()) - 1;
-}
-
 void ViewChangeState::say(Topic topic, NodeId author, std::uint64_t version, Bytes body) {
     hear({{topic, author, view_.number}, version, std::move(body)});
 }
 
-std::uint64_t ViewChangeState::detail_of_votes() const {
-    return open_ballot() == 0 ? view_.number
-                              : order_mark | ((std::uint64_t{view_.name} << 31U) ^ open_ballot());
-}
-
-void ViewChangeState::say_vote(Topic topic, NodeId author, std::uint64_t round, Bytes body) {
-    hear({{topic, author, detail_of_votes()}, round, std::move(body)});
-}
-
 void ViewChangeState::post(const Decision& decision) {
-    hear({{Topic::view, no_node, number_after(view_, decision)}, 0, encode(decision)});
-}
-
-void ViewChangeState::review_decision() {
-    if (facts_.decision && refuses_ && refuses_(*facts_.decision)) {
-        gossip_store_.retire({Topic::view, no_node, number_after(view_, *facts_.decision)});
-        facts_.decision.reset();
-    }
+    hear({{Topic::view, no_node, view_.number + 1}, 0, encode(decision)});
 }
 
 void ViewChangeState::post(const Proposal& proposal) {
     BitWriter out;
     write_ballot(out, view_, proposal.ballot);
     write(out, proposal.decision);
-    say_vote(Topic::proposal, no_node, proposal.ballot.round, std::move(out).take());
+    say(Topic::proposal, no_node, proposal.ballot.round, std::move(out).take());
 }
 
 void ViewChangeState::post(NodeId voter, const Promise& promise) {
@@ -194,14 +149,14 @@ void ViewChangeState::post(NodeId voter, const Promise& promise) {
                      promise.held.messages - view_.start.messages};
     write_all(out, held, promise.accepted);
     write_source_set(out, promise.laggards);
-    say_vote(Topic::promise, voter, promise.ballot.round, std::move(out).take());
+    say(Topic::promise, voter, promise.ballot.round, std::move(out).take());
 }
 
 void ViewChangeState::post(NodeId voter, const Acceptance& acceptance) {
     BitWriter out;
     write_ballot(out, view_, acceptance.ballot);
     write_memory(out, acceptance.memory);
-    say_vote(Topic::acceptance, voter, acceptance.ballot.round, std::move(out).take());
+    say(Topic::acceptance, voter, acceptance.ballot.round, std::move(out).take());
 }
 
 void ViewChangeState::post(NodeId console, const Request& request) {
@@ -229,43 +184,13 @@ void ViewChangeState::post(NodeId console, const Absence& absence) {
     say(Topic::absence, console, 2 * age + (absence.is_denied ? 1 : 0), std::move(out).take());
 }
 
-// Voters that freeze for a report do so together, and need not hear of each other. After restarts, and once
-// a round has failed, every node must see who answers.
-std::optional<VoterIndex> ViewChangeState::addressee(const Notice& notice) const {
-    const bool is_reported = !std::ranges::all_of(facts_.absences | std::views::values, &Absence::is_denied);
-    const auto is_plain = [&](const auto& answer) {
-        return answer.second.memory == Memory::named && answer.second.ballot.round == notice.version;
-    };
-    if ((notice.key.topic != Topic::acceptance && (notice.key.topic != Topic::promise || !is_reported)) ||
-        facts_.go_on || !std::ranges::all_of(promises(), is_plain) ||
-        !std::ranges::all_of(acceptances(), is_plain)) {
-        return std::nullopt;
-    }
-    return leader_voter_index(view_, notice.version);
-}
-
 void ViewChangeState::post(const Call& call) {
     say(Topic::volunteer, no_node, call.number, encode(call.voter_indexes));
 }
 
-void ViewChangeState::say_life_sign(NodeId voter, std::optional<std::uint64_t> objection) {
-    const auto last = gossip_store_.notices().find({Topic::go_on, voter, view_.number});
-    say(Topic::go_on, voter, last == gossip_store_.notices().end() ? 0 : last->second.version + 1,
-        encode(objection));
-}
-
 void ViewChangeState::post_life_sign(NodeId voter) {
-    const std::optional<VoterIndex> voter_index = view_.voter_index_of(voter);
-    const auto objection = voter_index ? facts_.objections.find(*voter_index) : facts_.objections.end();
-    say_life_sign(voter,
-                  objection == facts_.objections.end() ? std::nullopt : std::optional{objection->second});
-}
-
-void ViewChangeState::post_objection(NodeId voter) {
-    const auto objection = facts_.objections.find(view_.voter_index_of(voter).value());
-    if (objection == facts_.objections.end() || objection->second < go_on_serial()) {
-        say_life_sign(voter, go_on_serial());
-    }
+    const auto last = gossip_store_.notices().find({Topic::go_on, voter, view_.number});
+    say(Topic::go_on, voter, last == gossip_store_.notices().end() ? 0 : last->second.version + 1, {});
 }
 
 void ViewChangeState::post(NodeId node, const Offer& offer) {
@@ -290,10 +215,10 @@ void ViewChangeState::hear(const Notice& notice) {
         hear_decision(notice);
     } else if (key.topic == Topic::testimony && key.author == no_node) {
         hear_progress(notice);
-    } else if (is_vote(key.topic)) {
-        hear_vote(notice);
     } else if (key.detail != view_.number || !is_of_a_view(key.topic)) {
         return;
+    } else if (is_vote(key.topic)) {
+        hear_vote(notice);
     } else if (key.topic == Topic::request) {
         hear_request(notice);
     } else if (key.topic == Topic::go_on && key.author == no_node) {
@@ -321,7 +246,7 @@ void ViewChangeState::hear_decision(const Notice& notice) {
     BitReader body{notice.body};
     Decision decision;
     read(body, decision);
-    const bool ends_this_view = notice.key.detail == number_after(view_, decision);
+    const bool ends_this_view = notice.key.detail == view_.number + 1;
     if (notice.key.author != no_node || (!ends_this_view && notice.key.detail != view_.number)) {
         return;
     }
@@ -330,62 +255,52 @@ void ViewChangeState::hear_decision(const Notice& notice) {
         keep(notice, body);
     } else if (body.ok() && !next_view(view_, decision)) {
         conflict_ = true;
-    } else if (!facts_.decision && body.ok() && !(refuses_ && refuses_(decision)) && keep(notice, body)) {
+    } else if (!facts_.decision && body.ok() && keep(notice, body)) {
         facts_.decision = std::move(decision);
     }
 }
 
 void ViewChangeState::hear_vote(const Notice& notice) {
     const NoticeKey& key = notice.key;
-    const bool is_of_view = key.detail == view_.number;
-    if (!is_of_view && key.detail != detail_of_votes()) {
-        return;
-    }
-    BallotBox& box = is_of_view ? facts_.view_box : facts_.order_box;
     BitReader body{notice.body};
     const Ballot ballot = read_ballot(body, view_, notice.version);
-    const std::optional<VoterIndex> voter_index =
-        is_of_view ? view_.voter_index_of(key.author) : voter_index_of(key.author);
+    const std::optional<VoterIndex> voter_index = view_.voter_index_of(key.author);
     if (key.topic == Topic::proposal && key.author == no_node) {
         Proposal proposal{.ballot = ballot};
         read(body, proposal.decision);
         if (next_view(view_, proposal.decision) && keep(notice, body)) {
-            box.proposal = std::move(proposal);
+            facts_.proposal = std::move(proposal);
         }
     } else if (key.topic == Topic::promise && voter_index) {
         Promise promise = read_promise(body, view_, *voter_index, ballot);
         if (keep(notice, body)) {
-            box.promises[*voter_index] = std::move(promise);
-            ++box.times_heard.at(*voter_index);
+            facts_.promises[*voter_index] = std::move(promise);
+            ++facts_.times_heard.at(*voter_index);
         }
     } else if (key.topic == Topic::acceptance && key.author == no_node) {
         if (keep(notice, body)) {
-            box.saved_by_console = ballot;
+            facts_.saved_by_console = ballot;
         }
     } else if (key.topic == Topic::acceptance && voter_index) {
         const Acceptance acceptance{ballot, read_memory(body)};
         if (keep(notice, body)) {
-            box.acceptances[*voter_index] = acceptance;
-            ++box.times_heard.at(*voter_index);
+            facts_.acceptances[*voter_index] = acceptance;
+            ++facts_.times_heard.at(*voter_index);
         }
     }
-    count_acceptances(box);
-    follow_go_on();
+    count_acceptances();
 }
 
-bool ViewChangeState::may_announce(NodeId node) const {
-    return open_ballot() == 0 || voter_index_of(node);
-}
-
-void ViewChangeState::count_acceptances(BallotBox& box) {
-    if (!box.proposal || box.chosen) {
+void ViewChangeState::count_acceptances() {
+    if (!facts_.proposal || facts_.chosen) {
         return;
     }
-    const Quorum quorum = quorum_of(box.acceptances, [&](VoterIndex /*voter*/, const Acceptance& acceptance) {
-        return acceptance.ballot == box.proposal->ballot;
-    });
-    if (&box == &open_box() ? quorum.is_reached() : quorum.needs_no_waiver()) {
-        box.chosen = box.proposal;
+    const Quorum quorum =
+        quorum_of(facts_.acceptances, [&](VoterIndex /*voter*/, const Acceptance& acceptance) {
+            return acceptance.ballot == facts_.proposal->ballot;
+        });
+    if (quorum.is_reached()) {
+        facts_.chosen = facts_.proposal;
     }
 }
 
@@ -395,53 +310,22 @@ void ViewChangeState::hear_go_on(const Notice& notice) {
         notice.version != order->serial || !gossip_store_.post(notice)) {
         return;
     }
-    GoOn go_on{.serial = order->serial};
+    VoterSet gone = 0;
     for (const NodeId node : order->gone) {
         const std::optional<VoterIndex> voter_index = view_.voter_index_of(node);
-        go_on.gone |= voter_index ? bit(*voter_index) : 0;
+        gone |= voter_index ? bit(*voter_index) : 0;
     }
-    if (const std::optional<VoterIndex> present = view_.voter_index_of(order->stand_in)) {
-        go_on.gone &= ~bit(*present);
-    } else if (go_on.gone == bit(view_.voters.size()) - 1) {
-        go_on.stand_in = order->stand_in;
-    }
-    go_on.has_own_ballot = std::cmp_greater_equal(std::popcount(go_on.gone), view_.majority());
-    facts_.newest_go_on = go_on;
+    const bool leaves_majority = view_.voters.size() - std::popcount(gone) >= view_.majority();
+    facts_.waived = leaves_majority ? std::optional{gone} : std::nullopt;
+    facts_.go_on_serial = order->serial;
     news_ = true;
-    follow_go_on();
-    count_acceptances(facts_.view_box);
-}
-
-// The voters void an order by their objections, or by a choice of their own.
-void ViewChangeState::follow_go_on() {
-    if (!facts_.newest_go_on) {
-        return;
-    }
-    const std::uint64_t before = open_ballot();
-    const auto objectors = std::ranges::count(facts_.objections | std::views::values, go_on_serial());
-    const bool is_void = facts_.newest_go_on->has_own_ballot &&
-                         (std::cmp_greater_equal(objectors, view_.majority()) || facts_.view_box.chosen);
-    facts_.go_on = is_void ? std::nullopt : facts_.newest_go_on;
-    if (open_ballot() != before) {
-        drop_order_box();
-    }
+    count_acceptances();
 }
 
 void ViewChangeState::hear_life_sign(const Notice& notice) {
-    const std::optional<VoterIndex> seat = view_.voter_index_of(notice.key.author);
-    const std::optional<VoterIndex> voter_index = voter_index_of(notice.key.author);
-    BitReader body{notice.body};
-    std::optional<std::uint64_t> objection;
-    read(body, objection);
-    if ((!seat && !voter_index) || !keep(notice, body)) {
-        return;
-    }
-    if (voter_index) {
-        ++(open_ballot() == 0 ? facts_.view_box : facts_.order_box).times_heard.at(*voter_index);
-    }
-    if (seat && objection) {
-        facts_.objections[*seat] = *objection;
-        follow_go_on();
+    const std::optional<VoterIndex> voter_index = view_.voter_index_of(notice.key.author);
+    if (voter_index && notice.body.empty() && keep(notice, BitReader{notice.body})) {
+        ++facts_.times_heard.at(*voter_index);
     }
 }
 

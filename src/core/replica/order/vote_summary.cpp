@@ -2,33 +2,11 @@
 
 namespace emberline {
 
-namespace {
-
-std::optional<std::uint64_t> young_in(const OrderFeed& order, Tally tally) {
-    const Stamp earlier = tally.through - young_stamps;
-    if (earlier <= order.membership().start) {
-        return std::nullopt;
-    }
-    std::uint64_t young = 0;
-    for (SourceIndex source = 0; source < order.membership().source_indexes.size(); ++source) {
-        const auto all = order.count_at(source, tally.through);
-        const auto old = order.count_at(source, earlier);
-        if (!all || !old) {
-            return std::nullopt;
-        }
-        young += *all - *old;
-    }
-    return young;
-}
-
-}  // namespace
-
 VoteSummary pack_votes(const OrderFeed& order, Tally tally) {
     const Watermarks& known = order.watermarks();
     VoteSummary votes{.tally = tally,
                       .all_hold = known.held.empty() ? 0 : std::ranges::min(known.held),
-                      .is_committed = known.stable >= tally.through,
-                      .young = young_in(order, tally)};
+                      .is_committed = known.stable >= tally.through};
     for (std::size_t voter = 0; voter < known.held.size(); ++voter) {
         votes.holders |= known.held[voter] >= tally.through ? 1U << voter : 0;
     }
@@ -36,9 +14,6 @@ VoteSummary pack_votes(const OrderFeed& order, Tally tally) {
 }
 
 void unpack_votes(const VoteSummary& votes, OrderFeed& order) {
-    if (const auto older = votes.without_young()) {
-        order.hear_tally(*older);
-    }
     if (votes.is_committed) {
         order.hear_commit_point(votes.tally);
     } else {

@@ -6,22 +6,12 @@
 
 namespace emberline {
 
-inline constexpr Stamp young_stamps = 80;
-
 struct VoteSummary {
     Tally tally;
     std::uint16_t holders = 0;  // a bit for each voter that holds through the tally
     Stamp all_hold = 0;         // every voter holds through this
     bool is_committed = false;  // a majority do, though this node may not know which
 
-    // How many of the tally's messages lie within young_stamps of its end, if that is known. A node that is
-    // still waiting for those can then deliver the rest.
-    std::optional<std::uint64_t> young;
-
-    [[nodiscard]] std::optional<Tally> without_young() const {
-        return young ? std::optional{Tally{tally.through - young_stamps, tally.messages - *young}}
-                     : std::nullopt;
-    }
     [[nodiscard]] bool is_held_by(VoterIndex voter) const { return (holders >> voter & 1U) != 0; }
     bool operator==(const VoteSummary&) const = default;
 };

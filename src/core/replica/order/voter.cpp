@@ -3,6 +3,7 @@
 #include "core/base/require.h"
 #include "core/replica/order/agenda.h"
 #include "core/replica/order/pulse.h"
+#include "core/replica/order/seats.h"
 
 namespace emberline::ordering {
 
@@ -26,11 +27,9 @@ constexpr int many_voters = 2;
 
 }  // namespace
 
-Voter::Voter(const Common& common, LagWatch& lag, const Silence& silence, VoterIndex voter_index,
-             Memory memory, Vote vote)
+Voter::Voter(const Common& common, LagWatch& lag, VoterIndex voter_index, Memory memory, Vote vote)
     : common_(common),
       lag_(lag),
-      silence_(silence),
       voter_index_(voter_index),
       memory_(memory),
       vote_(std::move(vote)),
@@ -60,6 +59,10 @@ void Voter::step(Timers& timers, Stamp mesh_time) {
     keep_watch(timers, mesh_time);
     show_life(timers);
     answer_call();
+    // Its promise has told what it holds. The log must now stand still for the node that begins a history.
+    if (promise_said_.round > 0 && !timers.reached(common_.stands_by_until)) {
+        return;
+    }
     accept();
     frozen_ = frozen_ || should_freeze(timers, overdue);
     if (unsaid_ || leaves_it_to_replacement(timers)) {
@@ -80,7 +83,7 @@ void Voter::step(Timers& timers, Stamp mesh_time) {
 // Of two voters neither can be made up for, and a second copy's blank answer would hide the true one.
 bool Voter::may_answer_blank() const {
     return !common_.view_change.barred().is_replaced &&
-           (common_.view().voters.size() > 2 || common_.view().number == 0 || common_.view_change.go_on());
+           (common_.view().voters.size() > 2 || common_.view().number == 0);
 }
 
 // Its answer would hide its replacement's, so it gives one only if the view does not end without it.
@@ -104,32 +107,26 @@ bool Voter::leaves_it_to_replaced(Timers& timers, Ballot ballot) {
     return !round_unanswered_.lasted(timers, !is_answered, replaced_answer_time + common_.stretch());
 }
 
-// What it has yet to say, it saves and says again later.
-void Voter::stand_by() {
-    frozen_ = true;
-    unsaid_.reset();
-}
-
 // A node that has given up the log's past can never vouch for it. But a small mesh has nobody to replace it,
 // and needs every answer after a power cut. A blank answer vouches for nothing. After an order to go on it
 // keeps silent, or the next view's majority could rest on a voter that never confirms.
 bool Voter::makes_up_quorum() const {
     return memory_ == Memory::blank && common_.log.has_given_up_past() &&
-           common_.view_change.is_view_frozen() && !common_.view_change.go_on();
+           common_.view_change.is_view_frozen() && !common_.view_change.waived();
 }
 
+// The roll is the sources' to call, but there may be none, or none that lives.
 void Voter::keep_watch(Timers& timers, Stamp mesh_time) {
-    if (frozen_ || !common_.view().sources.empty()) {
-        return;
-    }
-    Timeline& timeline = common_.timeline;
-    const Tally holding = timeline.watermarks().holding;
-    if (timers.reached(next_beat_) || common_.pulse_asked > holding.through) {
+    const bool beats = !frozen_ && common_.view().sources.empty();
+    const Tally holding = common_.timeline.watermarks().holding;
+    if (beats && (timers.reached(next_beat_) || common_.pulse_asked > holding.through)) {
         next_beat_ = timers.now() + beat_gap;
         timers.wake_at(next_beat_);
-        timeline.hear_tally({std::max(mesh_time, common_.pulse_asked), holding.messages});
+        common_.timeline.hear_tally({std::max(mesh_time, common_.pulse_asked), holding.messages});
     }
-    roll_call_.step(timers, voter_index_ * turn_time, silence_.long_unheard(timers));
+    if (beats || common_.seats.unheard(timers) != 0 || !roll_call_.is_over()) {
+        roll_call_.step(timers, voter_index_ * turn_time);
+    }
 }
 
 // Where many voters are lost, a single one that freezes leaves no majority for a plan to become stable by.
@@ -238,8 +235,7 @@ void Voter::save(Answer answer, Tally held) {
         vote_.held = held;
     }
     common_.timeline.save_pool_through(vote_.held.through);
-    unsaid_ = Unsaid{answer, common_.view_change.open_ballot() == 0 ? common_.records.save_vote(vote_)
-                                                                    : common_.records.save_go_on_vote(vote_)};
+    unsaid_ = Unsaid{answer, common_.records.save_vote(vote_)};
 }
 
 void Voter::say(Answer answer) {

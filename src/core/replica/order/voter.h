@@ -3,7 +3,6 @@
 #include "core/replica/order/lag_watch.h"
 #include "core/replica/order/roll_call.h"
 #include "core/replica/order/rounds.h"
-#include "core/replica/order/silence.h"
 
 namespace emberline::ordering {
 
@@ -12,12 +11,9 @@ namespace emberline::ordering {
 class Voter {
 public:
     // `vote` is what this node saved in this view before it restarted, if anything.
-    Voter(const Common& common, LagWatch& lag, const Silence& silence, VoterIndex voter_index, Memory memory,
-          Vote vote);
+    Voter(const Common& common, LagWatch& lag, VoterIndex voter_index, Memory memory, Vote vote);
 
-    // Call this while its ballot is the open one, and stand_by() otherwise.
     void step(Timers& timers, Stamp mesh_time);
-    void stand_by();
     [[nodiscard]] bool has_finished_write() const {
         return unsaid_ && common_.records.is_durable(unsaid_->write);
     }
@@ -52,7 +48,6 @@ private:
 
     const Common& common_;
     LagWatch& lag_;
-    const Silence& silence_;
     VoterIndex voter_index_;
     Memory memory_;
     Vote vote_;

@@ -31,20 +31,6 @@ std::optional<Index> place_in(const std::vector<NodeId>& nodes, NodeId node) {
     return found == nodes.end() ? std::nullopt : std::optional{static_cast<Index>(found - nodes.begin())};
 }
 
-// An order to go on skips this many view numbers at least. Whatever views the voters that it gave up had
-// decided, they are then all earlier ones, so no node follows them. At the worst, consoles end so many in
-// some weeks.
-inline constexpr ViewNumber go_on_view_step = 100'000;
-
-constexpr bool is_left_behind(ViewNumber theirs, ViewNumber ours) {
-    return theirs < ours && ours - theirs > go_on_view_step / 2;
-}
-
-// The logs of two such nodes may differ, so neither shuns the other for that, or refills from it.
-constexpr bool are_of_two_histories(ViewNumber one, ViewNumber other) {
-    return is_left_behind(std::min(one, other), std::max(one, other));
-}
-
 // The part of the newest decided view that a transport needs.
 struct Membership {
     ViewNumber number = 0;

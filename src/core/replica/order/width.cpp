@@ -17,12 +17,6 @@ constexpr Duration hop_time = 75ms;
 
 constexpr Duration renewal_gap = 4min;
 constexpr Duration fading_gap = 10min;
-// In a new field distances spread by a hop a second at least. So a wide one has shown itself by the first of
-// these. It is measured once it has not grown for the second, in which the ways to new voters spread.
-constexpr Duration survey_time = 55s;
-constexpr Duration growth_gap_max = 150s;
-// A voter that no way leads to may be far away, rather than off.
-constexpr Duration voter_sought = 10min;
 
 constexpr auto hops_at = [] {
     std::array<int, steps_max + 1> hops{};
@@ -34,27 +28,13 @@ constexpr auto hops_at = [] {
     return hops;
 }();
 
-std::uint64_t steps_for(std::size_t hops) {
-    return std::count_if(hops_at.begin() + 1, hops_at.end(),
-                         [&](int least) { return std::cmp_greater_equal(hops, least); });
-}
-
-Duration stretch_at(std::uint64_t steps) {
-    return (hops_at.at(steps) - usual_hops) * hop_time;
-}
-
 }  // namespace
 
-Width::Width(const NodeConfig& config, GossipStore& gossip_store, RecordKeeper& records, SavedWidth saved,
-             Instant now)
-    : config_(config),
-      gossip_store_(gossip_store),
-      records_(records),
-      saved_(saved),
-      told_at_(now),
-      confirmed_at_(now),
-      known_at_(now + (saved.steps > 0 ? growth_gap_max : survey_time)) {
-    set(std::min(saved.steps, steps_max));
+Width::Width(const NodeConfig& config, GossipStore& gossip_store, RecordKeeper& records,
+             std::uint64_t saved_steps, Instant now)
+    : config_(config), gossip_store_(gossip_store), records_(records), told_at_(now), confirmed_at_(now) {
+    steps_ = std::min(saved_steps, steps_max);
+    set(steps_);
     if (steps_ > 0) {
         tell(0, steps_);
     }
@@ -64,12 +44,10 @@ int Width::hops() const {
     return hops_at.at(steps_);
 }
 
-Duration Width::stretch_at_most() const {
-    return saved_.is_known ? stretch_ : std::max(stretch_, stretch_at(steps_for(config_.mesh_size())));
-}
-
-Duration Width::likely_stretch() const {
-    return std::min(stretch_at_most(), (2 * hops() - usual_hops) * hop_time);
+Width::Steps Width::steps_for(std::size_t hops) const {
+    return std::count_if(hops_at.begin() + 1, hops_at.end(), [&](int least) {
+        return std::cmp_greater_equal(std::min(hops, config_.mesh_size()), least);
+    });
 }
 
 bool Width::hear(const Notice& notice) {
@@ -86,18 +64,26 @@ void Width::tell(std::uint64_t serial, Steps steps) {
     hear({key, serial * steps_limit + steps});
 }
 
-// Nothing shows that a voter lives until the order works, and that may wait for the width.
-bool Width::measure(Farthest farthest, bool is_founded) {
-    const std::size_t hops = saved_.is_known && is_founded ? farthest.living : farthest.presumed;
-    const Steps steps = steps_for(std::min(hops, config_.mesh_size()));
-    const bool ends_survey = !std::exchange(has_all_voters_, farthest.has_all_voters) && has_all_voters_ &&
-                             stretch_at_most() > stretch_;
-    return std::exchange(measured_, steps) != steps || ends_survey;
+bool Width::measure(std::size_t hops) {
+    const Steps steps = steps_for(hops);
+    return std::exchange(measured_, steps) != steps;
+}
+
+// A notice may outlast the width that it told of.
+bool Width::raise_to(std::size_t hops) {
+    const Steps steps = steps_for(hops);
+    const bool is_told = steps <= version_ % steps_limit;
+    if (steps > steps_ && !(is_told && has_news_)) {
+        tell(version_ / steps_limit + (is_told ? 1 : 0), steps);
+    }
+    return has_news_;
 }
 
 void Width::set(Steps steps) {
-    steps_ = steps;
-    stretch_ = stretch_at(steps);
+    if (std::exchange(steps_, steps) != steps) {
+        records_.save_width(steps);
+    }
+    stretch_ = (hops() - usual_hops) * hop_time;
 }
 
 void Width::step(Timers& timers) {
@@ -117,14 +103,7 @@ void Width::step(Timers& timers) {
         confirmed_at_ = told >= steps_ ? now : confirmed_at_;
         if (told > steps_) {
             set(told);
-            known_at_ = std::max(known_at_, now + growth_gap_max);
         }
-    }
-    const bool is_known =
-        saved_.is_known || (steps_for(config_.mesh_size()) > 0 &&
-                            timers.reached(known_at_ + (has_all_voters_ ? Duration{} : voter_sought)));
-    if (const SavedWidth width{steps_, is_known}; std::exchange(saved_, width) != width) {
-        records_.save_width(width);
     }
     if (steps_ > 0) {
         timers.wake_at(confirmed_at_ + fading_gap);

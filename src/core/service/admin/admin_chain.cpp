@@ -15,7 +15,6 @@ namespace {
 
 constexpr std::string_view order_prefix = "authority/order/";
 constexpr std::string_view enrolment_prefix = "authority/enrolment/";
-constexpr const char* history_record = "authority/history";  // of their indexes; absent in the first
 constexpr unsigned serial_bits = 32;
 
 // The greater notice wins, so the earliest index does. Version 0 is a record that is in no log yet.
@@ -50,9 +49,6 @@ Bytes record_in(LogIndex index, const StoredEntry& entry) {
 AdminChain::AdminChain(const NodeConfig& config, const Records& records, const EntryStore& log,
                        WriteQueue& writes, GossipStore& gossip_store)
     : config_(config), log_(log), writes_(writes), gossip_store_(gossip_store), roster_(config) {
-    if (const auto record = records.find(history_record); record != records.end()) {
-        history_ = static_cast<ViewNumber>(BitReader{record->second}.number_up_to(~ViewNumber{0}));
-    }
     for (const std::string_view prefix : {order_prefix, enrolment_prefix}) {
         for (const auto& [key, bytes] : records_under(records, prefix)) {
             BitReader in{bytes};
@@ -64,13 +60,8 @@ AdminChain::AdminChain(const NodeConfig& config, const Records& records, const E
     changed_at_.reset();
 }
 
-NoticeKey AdminChain::key_in(ViewNumber history, Slot slot) {
-    return {slot.unit == no_node ? Topic::unit_order : Topic::roster, slot.unit,
-            std::uint64_t{history} << serial_bits | slot.serial};
-}
-
-ViewNumber AdminChain::history_of(const NoticeKey& key) {
-    return static_cast<ViewNumber>(key.detail >> serial_bits);
+NoticeKey AdminChain::key_of(Slot slot) {
+    return {slot.unit == no_node ? Topic::unit_order : Topic::roster, slot.unit, slot.serial};
 }
 
 void AdminChain::forget_after(LogIndex index) {
@@ -80,16 +71,14 @@ void AdminChain::forget_after(LogIndex index) {
     link_up();
 }
 
-void AdminChain::enter_history(ViewNumber history) {
-    forget_after(log_.state().tip.index);
-    const ViewNumber left = std::exchange(history_, history);
-    for (const auto& [slot, held] : held_) {
-        gossip_store_.retire(key_in(left, slot));
-        post(slot);
+void AdminChain::enter_history() {
+    const LogIndex tip = log_.state().tip.index;
+    std::vector<Bytes> displaced;
+    for (auto later = by_index_.upper_bound(tip); later != by_index_.end(); ++later) {
+        displaced.push_back(held_.at(later->second).bytes);
     }
-    BitWriter record;
-    record.number(history);
-    writes_.put(history_record, std::move(record).take());
+    forget_after(tip);
+    std::ranges::for_each(displaced, [this](const Bytes& record) { hand_on(record); });
 }
 
 bool AdminChain::follows(AdminNumber number, LogIndex index) const {
@@ -125,12 +114,10 @@ void AdminChain::hear(const Notice& notice) {
     const std::optional<AdminRecord> record = read_order(notice.body);
     const std::optional<Slot> slot =
         record ? slot_of(*record, name_of_admin_record(notice.body)) : std::nullopt;
-    const ViewNumber history = history_of(notice.key);
-    if (!slot || notice.key != key_in(history, *slot) || history > history_ ||
-        notice.version > log_index_max) {
+    if (!slot || notice.key != key_of(*slot) || notice.version > log_index_max) {
         return;
     }
-    const LogIndex index = history == history_ ? index_of(notice.version) : unplaced;
+    const LogIndex index = index_of(notice.version);
     if (!is_contradicted(notice.body, index)) {
         keep(notice.body, index);
     }
@@ -176,12 +163,12 @@ std::optional<AdminChain::Slot> AdminChain::hold(ByteView signed_record, LogInde
 
 void AdminChain::post(Slot slot) {
     const Held& held = held_.at(slot);
-    gossip_store_.post({key_in(history_, slot), version_of(held.index), held.bytes});
+    gossip_store_.post({key_of(slot), version_of(held.index), held.bytes});
 }
 
 void AdminChain::drop(Slot slot) {
     held_.erase(slot);
-    gossip_store_.retire(key_in(history_, slot));
+    gossip_store_.retire(key_of(slot));
     writes_.erase(record_of(slot));
 }
 
@@ -303,9 +290,20 @@ std::set<NodeId> AdminChain::added_consoles() const {
     return consoles;
 }
 
-std::set<NodeId> AdminChain::former_members() const {
+std::set<NodeId> AdminChain::ever_consoles() const {
     std::set<NodeId> nodes = added_consoles();
     std::ranges::copy(std::views::keys(config_.credentials.consoles), std::inserter(nodes, nodes.end()));
+    return nodes;
+}
+
+std::set<NodeId> AdminChain::consoles() const {
+    std::set<NodeId> nodes = ever_consoles();
+    std::erase_if(nodes, [this](NodeId node) { return !console_key(node, end_of_log); });
+    return nodes;
+}
+
+std::set<NodeId> AdminChain::former_members() const {
+    std::set<NodeId> nodes = ever_consoles();
     std::erase_if(nodes, [this](NodeId node) { return console_key(node, end_of_log).has_value(); });
     nodes.merge(roster_.retired());
     // One that comes back may be the only console there is to carry its record.

@@ -30,19 +30,16 @@ public:
     AdminChain(const NodeConfig& config, const Records& records, const EntryStore& log, WriteQueue& writes,
                GossipStore& gossip_store);
 
-    [[nodiscard]] static NoticeKey key_in(ViewNumber history, Slot slot);
-    [[nodiscard]] static ViewNumber history_of(const NoticeKey& key);
+    [[nodiscard]] static NoticeKey key_of(Slot slot);
 
     // Takes the entries of the log. It passes over a record that does not follow those that it has.
     void on_entry(LogIndex index, const StoredEntry& entry);
     // Call it when the log's tip may have leapt.
     void follow_tip();
     void hear(const Notice& notice);
-    // An order to go on has begun that history. Records past the log's tip are forgotten. One that an earlier
-    // history tells of is then handed on, since its index means nothing here.
-    void enter_history(ViewNumber history);
+    // The index of a record past the log's tip means nothing in another history, so that is handed on.
+    void enter_history();
     void forget_after(LogIndex index);
-    [[nodiscard]] ViewNumber history() const { return history_; }
     // Asks the consoles to put a UnitRecord or an enrolment in the log.
     void hand_on(ByteView signed_record) { keep(signed_record, unplaced); }
 
@@ -68,6 +65,8 @@ public:
     [[nodiscard]] bool supersedes(std::span<const Bytes> signed_orders) const;
     // Those that a record has ever made consoles.
     [[nodiscard]] std::set<NodeId> added_consoles() const;
+    // The ids that are valid consoles now.
+    [[nodiscard]] std::set<NodeId> consoles() const;
     // The ids that are retired, or were consoles once and are none now, unless they are about to come back.
     [[nodiscard]] std::set<NodeId> former_members() const;
     // Whether the records have changed since the last call.
@@ -97,6 +96,7 @@ private:
     void drop(Slot slot);
     [[nodiscard]] bool is_contradicted(ByteView signed_record, LogIndex index) const;
     [[nodiscard]] bool follows(AdminNumber number, LogIndex index) const;
+    [[nodiscard]] std::set<NodeId> ever_consoles() const;
     void link_up();
     void renew_roster(std::vector<Placed> placed);
 
@@ -112,7 +112,6 @@ private:
     std::vector<Placed> counted_;  // and has taken
     RosterLog roster_;
     std::optional<LogIndex> changed_at_;
-    ViewNumber history_ = 0;
     bool news_ = true;
 };
 

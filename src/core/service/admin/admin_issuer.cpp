@@ -173,8 +173,7 @@ void sign_key_pages(const Authority& authority, const std::map<NodeId, Role>& ro
 void order_change(const UnitChange& change, Authority& authority, std::map<NodeId, Role>& roles,
                   AdminHistory& history) {
     note_first_consoles(authority, roles, history);
-    std::set<NodeId> voided{change.revoked.begin(), change.revoked.end()};
-    voided.insert(change.replaced.begin(), change.replaced.end());
+    const std::set<NodeId> voided{change.revoked.begin(), change.revoked.end()};
     for (const NodeId node : voided) {
         history.revoked.insert(node);
         draw_next_keys(authority, node, change.salt);
@@ -282,6 +281,24 @@ AdminNumber last_order_about(const AdminHistory& history, NodeId id) {
         last = order.consoles.contains(id) ? order.number : last;
     }
     return last;
+}
+
+void order_key_for_history(KeyNumber in_use, const KeyName& name, AdminSalt salt, Authority& authority,
+                           std::map<NodeId, Role>& roles, AdminHistory& history) {
+    if (in_use == newest_key(history) && (in_use == 0 || name == name_of_key(history.keys.at(in_use)))) {
+        return;
+    }
+    while (history.pages.empty() || newest_key(history) <= in_use) {
+        order_change({.new_key = true, .salt = salt}, authority, roles, history);
+    }
+}
+
+History sign_history(History draft, const MeshKey& first_key, const Authority& authority,
+                     const AdminHistory& history) {
+    draft.key = newest_key(history);
+    draft.key_name = short_name_of_key(history.keys.empty() ? first_key : history.keys.rbegin()->second);
+    draft.orders = static_cast<AdminNumber>(history.orders.size());
+    return read_order_as<History>(sign_admin_record(authority.signing_key(), draft)).value();
 }
 
 std::vector<Bytes> open_orders(const AdminHistory& history) {

@@ -5,6 +5,7 @@
 
 #include "core/port/config.h"
 #include "core/service/admin/amendments.h"
+#include "core/service/admin/key_wrap.h"
 #include "core/service/proof/authority.h"
 
 namespace emberline {
@@ -25,14 +26,12 @@ struct AdminHistory {
     bool operator==(const AdminHistory&) const = default;
 };
 
-// `replaced` and `added` give the orders of release 2.0.0, which bundles still bring. Only the simulator
-// signs those.
 struct UnitChange {
-    std::vector<NodeId> revoked;   // their bundles are void
-    std::vector<NodeId> replaced;  // likewise, and they get new ones
-    std::map<NodeId, Role> added;  // also replaced or once revoked ids, in the role that they will have
-    bool new_key = false;          // even if it voids nothing
-    AdminSalt salt = 0;            // fresh for each change
+    std::vector<NodeId> revoked;  // their bundles are void
+    // As in the orders of release 2.0.0, which bundles still bring. Only tests sign those now.
+    std::map<NodeId, Role> added;
+    bool new_key = false;  // even if it voids nothing
+    AdminSalt salt = 0;    // fresh for each change
 };
 
 // Signs the orders that bring a change about, and applies it to the authority, the roles and the history.
@@ -59,6 +58,13 @@ void order_amendments(const RosterLog& roster, const LabelChange& change, const 
 void order_retirement(std::span<const NodeId> ids, AdminSalt salt, Authority& authority,
                       const std::map<NodeId, Role>& roles, AdminHistory& history,
                       const Directory& names = {});
+// A node begins a history under the register's newest key, whose pages are gone once it is confirmed. So
+// unless that node uses it, this sees to a later one that still has its pages.
+void order_key_for_history(KeyNumber in_use, const KeyName& name, AdminSalt salt, Authority& authority,
+                           std::map<NodeId, Role>& roles, AdminHistory& history);
+// Completes a node's draft, but for its count and roster, and signs it. `first_key` is the mesh's.
+[[nodiscard]] History sign_history(History draft, const MeshKey& first_key, const Authority& authority,
+                                   const AdminHistory& history);
 // The orders and pages that are not confirmed, in the order in which to send them.
 [[nodiscard]] std::vector<Bytes> open_orders(const AdminHistory& history);
 // 0 if no order has made one.

@@ -1,13 +1,16 @@
 #include "core/service/admin/admin_record.h"
 
-#include "core/base/bits.h"
 #include "core/base/require.h"
+#include "core/base/two_way.h"
+#include "core/replica/log/stored_entry.h"
 #include "core/service/admin/label_codec.h"
 #include "core/service/proof/crypto.h"
 
 namespace emberline {
 
 namespace {
+
+using namespace two_way;
 
 // Not text in any encoding, and too long to come about by chance.
 constexpr std::array<std::uint8_t, 8> order_mark{0xff, 0x00, 'o', 'r', 'd', 'e', 'r', 0xe7};
@@ -23,231 +26,130 @@ constexpr std::uint64_t enrolment_kind = 7;
 constexpr std::uint64_t grouped_page_kind = 8;
 constexpr std::uint64_t late_signature_kind = 9;
 constexpr std::uint64_t founding_zones_kind = 10;
+constexpr std::uint64_t incident_kind = 11;
+constexpr std::uint64_t history_kind = 12;
 constexpr unsigned code_bits = std::numeric_limits<NameCode>::digits;
 constexpr std::size_t founding_zones_max = 2 * zones_per_unit_max;  // each may have a former spelling
 constexpr unsigned salt_bits = std::numeric_limits<AdminSalt>::digits;
+constexpr Range from_one{.least = 1};
 
-template <std::size_t size>
-void read_bytes(BitReader& in, std::array<std::uint8_t, size>& bytes) {
-    std::ranges::copy(in.raw(size), bytes.begin());
+void code_node(auto& io, auto& node) {
+    check(io, bits(io, node, node_bits) != no_node);
 }
 
-void write_node(BitWriter& out, NodeId node) {
-    out.bits(static_cast<std::uint64_t>(node), node_bits);
+void code_keys(auto& io, auto& keys, std::size_t count_max) {
+    list(io, keys, {count_max}, [&](auto& one) {
+        code_node(io, one.first);
+        raw(io, one.second);
+    });
 }
 
-NodeId read_node(BitReader& in) {
-    const auto node = static_cast<NodeId>(in.bits(node_bits));
-    return node != no_node ? node : static_cast<NodeId>(in.fail());
-}
-
-void write_nodes(BitWriter& out, const std::vector<NodeId>& nodes) {
-    out.number(nodes.size());
-    for (const NodeId node : nodes) {
-        write_node(out, node);
+void code_amendment(auto& io, std::uint64_t kind, auto& amendment) {
+    code_node(io, amendment.label.id);
+    flag(io, amendment.loses_name);
+    code_label(io, amendment.label);
+    auto& zones = amendment.founding_zones;
+    if (const std::size_t stated = kind == founding_zones_kind
+                                       ? number(io, zones ? zones->size() + 1 : 0, {founding_zones_max + 1})
+                                       : 0;
+        stated > 0) {
+        items(io, value(io, zones), stated - 1, [&](auto& zone) { bits(io, zone, code_bits); });
     }
 }
 
-std::vector<NodeId> read_nodes(BitReader& in, std::size_t count_max) {
-    std::vector<NodeId> nodes(in.number_up_to(count_max));
-    std::ranges::generate(nodes, [&] { return read_node(in); });
-    return nodes;
-}
-
-template <typename Key>
-void write_keys(BitWriter& out, const std::map<NodeId, Key>& keys) {
-    out.number(keys.size());
-    for (const auto& [node, key] : keys) {
-        write_node(out, node);
-        out.raw(key);
-    }
-}
-
-template <typename Key>
-void read_keys(BitReader& in, std::map<NodeId, Key>& keys, std::size_t count_max) {
-    for (std::uint64_t left = in.number_up_to(count_max); left > 0; --left) {
-        read_bytes(in, keys[read_node(in)]);
-    }
-}
-
-AdminNumber read_number(BitReader& in) {
-    return static_cast<AdminNumber>(in.number_up_to(~AdminNumber{0} - 1) + 1);
-}
-
-UnitGeneration read_generation(BitReader& in) {
-    return static_cast<UnitGeneration>(in.number_up_to(~UnitGeneration{0}));
-}
-
-bool states_founding_zones(const UnitRecord& record) {
-    return std::ranges::any_of(record.amended,
-                               [](const Amendment& one) { return one.founding_zones.has_value(); });
-}
-
-void write_founding_zones(BitWriter& out, const std::optional<std::vector<NameCode>>& zones) {
-    out.number(zones ? zones->size() + 1 : 0);
-    for (const NameCode zone : zones.value_or(std::vector<NameCode>{})) {
-        out.bits(zone, code_bits);
-    }
-}
-
-std::optional<std::vector<NameCode>> read_founding_zones(BitReader& in) {
-    const std::uint64_t count = in.number_up_to(founding_zones_max + 1);
-    if (count == 0) {
-        return std::nullopt;
-    }
-    std::vector<NameCode> zones(count - 1);
-    std::ranges::generate(zones, [&] { return static_cast<NameCode>(in.bits(code_bits)); });
-    return zones;
-}
-
-void write_roster_fields(BitWriter& out, const UnitRecord& record) {
-    out.flag(record.continues);
-    out.flag(record.restates);
-    out.number(record.retired.size());
-    for (const auto& [node, generation] : record.retired) {
-        write_node(out, node);
-        out.number(generation);
-    }
-    out.number(record.amended.size());
-    for (const auto& [label, loses_name, founding_zones] : record.amended) {
-        write_node(out, label.id);
-        out.flag(loses_name);
-        write_label(out, label);
-        if (states_founding_zones(record)) {
-            write_founding_zones(out, founding_zones);
-        }
-    }
-}
-
-void read_roster_fields(BitReader& in, std::uint64_t kind, UnitRecord& record) {
-    record.continues = in.flag();
-    record.restates = in.flag();
-    for (std::uint64_t left = in.number_up_to(order_voided_max); left > 0; --left) {
-        const NodeId node = read_node(in);
-        record.retired[node] = read_generation(in);
-    }
-    record.amended.resize(in.number_up_to(command_bytes_max / sizeof(NodeId)));
-    for (Amendment& amendment : record.amended) {
-        const NodeId node = read_node(in);
-        amendment.loses_name = in.flag();
-        amendment.label = read_label(in, node);
-        if (kind == founding_zones_kind) {
-            amendment.founding_zones = read_founding_zones(in);
-        }
-    }
-}
-
-void write_fields(BitWriter& out, const UnitRecord& order) {
-    const bool is_of_roster =
-        !order.retired.empty() || !order.amended.empty() || order.continues || order.restates;
-    require(order.salt || !is_of_roster, "a change to the roster has a salt");
-    const std::uint64_t plain_kind = order.salt ? salted_kind : unsalted_kind;
-    const std::uint64_t kind_of_roster = states_founding_zones(order) ? founding_zones_kind : roster_kind;
-    out.number(is_of_roster ? kind_of_roster : plain_kind);
-    out.number(order.number - 1);
-    out.raw(order.previous);
-    write_nodes(out, order.voided);
-    write_keys(out, order.consoles);
-    if (order.salt) {
-        out.bits(*order.salt, salt_bits);
-    }
-    if (is_of_roster) {
-        write_roster_fields(out, order);
-    }
-}
-
-UnitRecord read_unit_order(BitReader& in, std::uint64_t kind) {
-    UnitRecord order{.number = read_number(in)};
-    read_bytes(in, order.previous);
-    order.voided = read_nodes(in, order_voided_max);
-    read_keys(in, order.consoles, order_consoles_max);
+void code_unit_order(auto& io, std::uint64_t kind, auto& order) {
+    number(io, order.number, from_one);
+    raw(io, order.previous);
+    list(io, order.voided, {order_voided_max}, [&](auto& node) { code_node(io, node); });
+    code_keys(io, order.consoles, order_consoles_max);
     if (kind != unsalted_kind) {
-        order.salt = in.bits(salt_bits);
+        bits(io, value(io, order.salt), salt_bits);
     }
     if (kind == roster_kind || kind == founding_zones_kind) {
-        read_roster_fields(in, kind, order);
-    }
-    return order;
-}
-
-void write_fields(BitWriter& out, const Enrolment& enrolment) {
-    out.number(enrolment_kind);
-    write_node(out, enrolment.id);
-    out.flag(enrolment.role == Role::console);
-    out.number(enrolment.incarnation.generation);
-    out.bits(enrolment.incarnation.salt, salt_bits);
-    out.flag(enrolment.label.has_value());
-    if (enrolment.label) {
-        write_label(out, *enrolment.label);
-    }
-    out.number(enrolment.own_since);
-    out.raw(enrolment.key);
-}
-
-Enrolment read_enrolment(BitReader& in) {
-    Enrolment enrolment{.id = read_node(in),
-                        .role = in.flag() ? Role::console : Role::relay,
-                        .incarnation = {read_generation(in), in.bits(salt_bits)}};
-    if (in.flag()) {
-        enrolment.label = read_label(in, enrolment.id);
-    }
-    enrolment.own_since = static_cast<AdminNumber>(in.number_up_to(~AdminNumber{0}));
-    read_bytes(in, enrolment.key);
-    return enrolment;
-}
-
-void write_fields(BitWriter& out, const KeyPage& page) {
-    out.number(page.group_bits.empty() ? page_kind : grouped_page_kind);
-    out.number(page.number - 1);
-    out.raw(page.order);
-    out.number(page.pages - 1);
-    out.number(page.page);
-    write_keys(out, page.wraps);
-    if (!page.group_bits.empty()) {
-        for (const auto& [node, wrap] : page.wraps) {
-            out.number(page.group_bits.contains(node) ? page.group_bits.at(node) : 0);
-        }
+        flag(io, order.continues);
+        flag(io, order.restates);
+        list(io, order.retired, {order_voided_max}, [&](auto& one) {
+            code_node(io, one.first);
+            number(io, one.second);
+        });
+        list(io, order.amended, {command_bytes_max / sizeof(NodeId)},
+             [&](auto& amendment) { code_amendment(io, kind, amendment); });
     }
 }
 
-KeyPage read_key_page(BitReader& in, std::uint64_t kind) {
-    KeyPage page{.number = read_number(in)};
-    read_bytes(in, page.order);
-    page.pages = in.number_up_to(key_pages_max - 1) + 1;
-    page.page = in.number_up_to(page.pages - 1);
-    read_keys(in, page.wraps, page_wraps_max);
+void code_enrolment(auto& io, auto& enrolment) {
+    code_node(io, enrolment.id);
+    set(io, enrolment.role, flag(io, enrolment.role == Role::console) ? Role::console : Role::relay);
+    number(io, enrolment.incarnation.generation);
+    bits(io, enrolment.incarnation.salt, salt_bits);
+    maybe(io, enrolment.label, [&](auto& label) {
+        set(io, label.id, enrolment.id);
+        code_label(io, label);
+    });
+    number(io, enrolment.own_since);
+    raw(io, enrolment.key);
+}
+
+void code_key_page(auto& io, std::uint64_t kind, auto& page) {
+    number(io, page.number, from_one);
+    raw(io, page.order);
+    number(io, page.pages, {.most = key_pages_max, .least = 1});
+    number(io, page.page, {page.pages - 1});
+    code_keys(io, page.wraps, page_wraps_max);
     if (kind == grouped_page_kind) {
+        auto widths = page.group_bits;
         for (const auto& [node, wrap] : page.wraps) {
-            if (const auto bits = static_cast<unsigned>(in.number_up_to(IdGroup::bits_max)); bits > 0) {
-                page.group_bits[node] = bits;
-            }
+            number(io, widths[node], {IdGroup::bits_max});
         }
+        std::erase_if(widths, [](const auto& width) { return width.second == 0; });
+        set(io, page.group_bits, widths);
     }
-    return page;
 }
 
-void write_fields(BitWriter& out, const GoOnRecord& order) {
-    out.number(go_on_kind);
-    out.number(order.view);
-    out.number(order.view_name);
-    out.number(order.serial);
-    write_nodes(out, order.gone);
-    write_node(out, order.stand_in);
+void code_go_on(auto& io, auto& order) {
+    number(io, order.view);
+    number(io, order.view_name);
+    number(io, order.serial, {history_serial_max});
+    list(io, order.gone, {founders_max}, [&](auto& node) { code_node(io, node); });
 }
 
-GoOnRecord read_go_on_order(BitReader& in) {
-    return {.view = static_cast<ViewNumber>(in.number_up_to(~ViewNumber{0})),
-            .view_name = static_cast<std::uint32_t>(in.number_up_to(~std::uint32_t{0})),
-            .serial = in.number_up_to(go_on_serial_max),
-            .gone = read_nodes(in, founders_max),
-            .stand_in = read_node(in)};
+std::uint64_t kind_of(const UnitRecord& order) {
+    if (order.retired.empty() && order.amended.empty() && !order.continues && !order.restates) {
+        return order.salt ? salted_kind : unsalted_kind;
+    }
+    require(order.salt.has_value(), "a change to the roster has a salt");
+    const auto states_founding_zones = [](const Amendment& one) { return one.founding_zones.has_value(); };
+    return std::ranges::any_of(order.amended, states_founding_zones) ? founding_zones_kind : roster_kind;
 }
 
 BitWriter unsigned_part(const AdminRecord& record) {
     BitWriter out;
     out.raw(order_mark);
-    std::visit([&](const auto& kind) { write_fields(out, kind); }, record);
+    if (const auto* const order = std::get_if<UnitRecord>(&record)) {
+        code_unit_order(out, number(out, kind_of(*order)), *order);
+    } else if (const auto* const page = std::get_if<KeyPage>(&record)) {
+        code_key_page(out, number(out, page->group_bits.empty() ? page_kind : grouped_page_kind), *page);
+    } else if (const auto* const enrolment = std::get_if<Enrolment>(&record)) {
+        out.number(enrolment_kind);
+        code_enrolment(out, *enrolment);
+    } else if (const auto* const go_on = std::get_if<GoOnRecord>(&record)) {
+        out.number(go_on_kind);
+        code_go_on(out, *go_on);
+    } else if (const auto* const incident = std::get_if<NewIncident>(&record)) {
+        out.number(incident_kind);
+        out.number(incident->after);
+    } else {
+        out.number(history_kind);
+        write_history(out, std::get<History>(record));
+    }
     return out;
+}
+
+History read_signed_history(BitReader& in, ByteView signed_record) {
+    History history = read_history(in);
+    history.name = name_of_history(signed_record);
+    history.signed_record.assign(signed_record.begin(), signed_record.end());
+    return history;
 }
 
 Bytes marked(std::uint64_t kind, ByteView fields) {
@@ -305,17 +207,23 @@ std::optional<AdminRecord> read_order(ByteView signed_order) {
         case salted_kind:
         case roster_kind:
         case founding_zones_kind:
-            order = read_unit_order(in, kind);
+            code_unit_order(in, kind, order.emplace<UnitRecord>());
             break;
         case page_kind:
         case grouped_page_kind:
-            order = read_key_page(in, kind);
+            code_key_page(in, kind, order.emplace<KeyPage>());
             break;
         case go_on_kind:
-            order = read_go_on_order(in);
+            code_go_on(in, order.emplace<GoOnRecord>());
             break;
         case enrolment_kind:
-            order = read_enrolment(in);
+            code_enrolment(in, order.emplace<Enrolment>());
+            break;
+        case incident_kind:
+            order = NewIncident{in.number_up_to(log_index_max)};
+            break;
+        case history_kind:
+            order = read_signed_history(in, signed_order);
             break;
         default:
             return std::nullopt;
@@ -329,7 +237,7 @@ Bytes introduction() {
     BitWriter out;
     out.raw(order_mark);
     out.number(introduction_kind);
-    write_nodes(out, {});
+    out.number(0);
     return std::move(out).take();
 }
 
@@ -354,6 +262,18 @@ GoOnReader go_on_reader(const PublicKey& authority) {
         const std::optional<GoOnRecord> record = read_order_as<GoOnRecord>(signed_order);
         return record && is_order_of(authority, signed_order) ? record : std::nullopt;
     };
+}
+
+HistoryReader history_reader(const PublicKey& authority) {
+    return [authority](ByteView signed_record) {
+        std::optional<History> history = read_order_as<History>(signed_record);
+        return history && is_order_of(authority, signed_record) ? std::move(history) : std::nullopt;
+    };
+}
+
+bool begins_incident(const PublicKey& authority, LogIndex index, ByteView payload) {
+    const std::optional<NewIncident> incident = read_order_as<NewIncident>(payload);
+    return incident && incident->after + 1 == index && is_order_of(authority, payload);
 }
 
 bool is_order_of(const PublicKey& authority, ByteView signed_order) {

@@ -4,6 +4,7 @@
 
 #include <variant>
 
+#include "core/base/history.h"
 #include "core/port/credentials.h"
 #include "core/port/directory.h"
 #include "core/port/mesh_keys.h"
@@ -68,9 +69,14 @@ struct KeyPage {
     bool operator==(const KeyPage&) const = default;
 };
 
-inline constexpr std::uint64_t go_on_serial_max = std::uint64_t{1} << 48U;
+// Ends all that commands have ordered so far. It counts only as the very next entry, so it never ends a
+// command that its signer has not seen, and cannot be used twice.
+struct NewIncident {
+    LogIndex after = 0;
+    bool operator==(const NewIncident&) const = default;
+};
 
-using AdminRecord = std::variant<UnitRecord, KeyPage, GoOnRecord, Enrolment>;
+using AdminRecord = std::variant<UnitRecord, KeyPage, GoOnRecord, Enrolment, NewIncident, History>;
 
 // Whether a payload starts as orders do. If so, it is for no application, whoever signed it.
 [[nodiscard]] bool has_admin_mark(ByteView payload);
@@ -84,8 +90,12 @@ using AdminRecord = std::variant<UnitRecord, KeyPage, GoOnRecord, Enrolment>;
 [[nodiscard]] std::optional<AdminRecord> read_order(ByteView signed_order);
 [[nodiscard]] bool is_order_of(const PublicKey& authority, ByteView signed_order);
 [[nodiscard]] GoOnReader go_on_reader(const PublicKey& authority);
+[[nodiscard]] HistoryReader history_reader(const PublicKey& authority);
+// Whether the entry with this index and payload begins a new incident. Nothing else bears on that.
+[[nodiscard]] bool begins_incident(const PublicKey& authority, LogIndex index, ByteView payload);
 
-// A console's list of the retry keys that it has cancelled is for no application either.
+// Before disk format 6 a console listed the retry keys that it had cancelled. That is for no application
+// either.
 [[nodiscard]] Bytes mark_key_list(ByteView list);
 // Empty if the payload is none.
 [[nodiscard]] ByteView key_list_in(ByteView payload);

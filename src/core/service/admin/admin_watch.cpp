@@ -1,5 +1,6 @@
 #include "core/service/admin/admin_watch.h"
 
+#include "core/disk/records.h"
 #include "core/service/command/command_body.h"
 
 namespace emberline {
@@ -7,25 +8,21 @@ namespace emberline {
 namespace {
 
 constexpr const char* record_key = "authority/known-through";
+constexpr NoticeKey own_key{.topic = Topic::unit_order};  // the place of record number 0
 constexpr unsigned word_bits = 64;
 
 }  // namespace
 
 AdminWatch::AdminWatch(const Records& records, Log& log, const AdminChain& chain, WriteQueue& writes,
                        GossipStore& gossip)
-    : log_(log), chain_(chain), writes_(writes), gossip_(gossip) {
-    if (const auto record = records.find(record_key); record != records.end()) {
-        known_through_ = BitReader{record->second}.number_up_to(log_index_max);
-    }
-}
-
-// It has the place of record number 0.
-NoticeKey AdminWatch::key() const {
-    return AdminChain::key_in(chain_.history(), {});
-}
+    : log_(log),
+      chain_(chain),
+      writes_(writes),
+      gossip_(gossip),
+      known_through_(number_at(records, record_key, log_index_max).value_or(0)) {}
 
 bool AdminWatch::is_its(const NoticeKey& key) {
-    return key == AdminChain::key_in(AdminChain::history_of(key), {});
+    return key == own_key;
 }
 
 void AdminWatch::note_possible_record(LogIndex index) {
@@ -60,11 +57,11 @@ bool AdminWatch::knows_all_through(LogIndex index) const {
 
 // An answer has a body, so it displaces its question.
 void AdminWatch::ask() {
-    gossip_.post({key(), last_unread()});
+    gossip_.post({own_key, last_unread()});
 }
 
 void AdminWatch::hear(const Notice& notice) {
-    if (notice.key != key() || notice.version > log_.tip().index) {
+    if (notice.key != own_key || notice.version > log_.tip().index) {
         return;
     }
     if (notice.body.empty()) {
@@ -81,12 +78,12 @@ void AdminWatch::hear(const Notice& notice) {
 }
 
 void AdminWatch::leave_history() {
-    gossip_.retire(key());
+    gossip_.retire(own_key);
     answer_.reset();
 }
 
 void AdminWatch::answer() {
-    const auto held = gossip_.notices().find(key());
+    const auto held = gossip_.notices().find(own_key);
     if (held == gossip_.notices().end() || !held->second.body.empty()) {
         return;
     }
@@ -98,13 +95,14 @@ void AdminWatch::answer() {
         BitWriter out;
         out.bits(*hash, word_bits);
         out.bits(chain_.digest_through(through), word_bits);
-        hear({key(), through, std::move(out).take()});
+        hear({own_key, through, std::move(out).take()});
     }
 }
 
 void AdminWatch::step() {
     if (may_lack_some() && matches_answer_through(last_unread())) {
-        take_as_known();
+        known_through_ = log_.state().base.index;
+        writes_.put(record_key, number_record(known_through_));
     }
     answer();
 }
@@ -116,13 +114,6 @@ void AdminWatch::look() {
     if (may_lack_some()) {
         ask();
     }
-}
-
-void AdminWatch::take_as_known() {
-    known_through_ = log_.state().base.index;
-    BitWriter out;
-    out.number(known_through_);
-    writes_.put(record_key, std::move(out).take());
 }
 
 }  // namespace emberline

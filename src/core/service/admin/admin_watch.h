@@ -7,7 +7,7 @@ namespace emberline {
 
 // Whether this node may lack some of the authority's records. It reads them in its log. Those in a gap, or
 // before a late start, come as notices, and nothing says when the last has come. So it asks for a digest of
-// the records up to an index, and any node that knows them answers. Each history has one such notice, for the
+// the records up to an index, and any node that knows them answers. There is one such notice, for the
 // furthest index.
 class AdminWatch {
 public:
@@ -44,12 +44,10 @@ private:
         std::uint64_t digest = 0;
     };
 
-    [[nodiscard]] NoticeKey key() const;
     // No record after this index has passed unread.
     [[nodiscard]] LogIndex last_unread() const;
     [[nodiscard]] bool matches_answer_through(LogIndex index) const;
     void answer();
-    void take_as_known();
 
     Log& log_;
     const AdminChain& chain_;

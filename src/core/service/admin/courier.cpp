@@ -7,6 +7,11 @@ namespace {
 // Having an expiry, it is not sent by a later boot, which may know it to be spent.
 constexpr Duration order_expiry = std::chrono::hours{1};
 
+bool is_carried(const AdminRecord& record) {
+    return std::holds_alternative<UnitRecord>(record) || std::holds_alternative<Enrolment>(record) ||
+           std::holds_alternative<KeyPage>(record);
+}
+
 // The number of the last UnitRecord that must come before it.
 AdminNumber follows(const AdminRecord& record) {
     if (const auto* const enrolment = std::get_if<Enrolment>(&record)) {
@@ -22,8 +27,7 @@ void Courier::add(std::span<const Bytes> signed_orders, Instant turn) {
     for (const Bytes& bytes : signed_orders) {
         if (const auto held = std::ranges::find(parcels_, bytes, &Parcel::bytes); held != parcels_.end()) {
             held->turn = held->turn == Instant::min() ? held->turn : turn;
-        } else if (const std::optional<AdminRecord> order = read_order(bytes);
-                   order && !std::holds_alternative<GoOnRecord>(*order)) {
+        } else if (const std::optional<AdminRecord> order = read_order(bytes); order && is_carried(*order)) {
             parcels_.push_back({bytes, *order, turn});
         }
     }
@@ -64,6 +68,11 @@ void Courier::send(Instant now, Parcel& parcel, bool urgent) {
                                                  .demands_proof = &parcel == &introduction_},
                                                 std::nullopt);
     parcel.ticket = result.refusal ? std::nullopt : std::optional{result.command.ticket};
+}
+
+std::optional<std::string> Courier::send_once(Instant now, const Bytes& signed_record) {
+    const SubmitResult result = console_.submit(now, {.payload = signed_record}, std::nullopt);
+    return result.refusal ? std::optional{result.reason} : std::nullopt;
 }
 
 void Courier::introduce(Instant now) {

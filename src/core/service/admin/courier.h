@@ -16,6 +16,8 @@ public:
     // Every console hears of one that is handed on, so each waits for its `turn`. A later call moves that,
     // while another console makes progress.
     void add(std::span<const Bytes> signed_orders, Instant turn = Instant::min());
+    // For a record that only its signer can renew. Gives the reason for a refusal.
+    [[nodiscard]] std::optional<std::string> send_once(Instant now, const Bytes& signed_record);
     [[nodiscard]] bool is_busy() const { return !parcels_.empty(); }
     // A console that is `locked_out` of the view, as by a rival with its id, leaves the unit orders to the
     // others.

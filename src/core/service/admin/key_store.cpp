@@ -5,7 +5,6 @@
 #include "core/base/bits.h"
 #include "core/disk/records.h"
 #include "core/replica/order/pulse.h"
-#include "core/replica/order/watermarks.h"
 #include "core/service/admin/key_wrap.h"
 
 namespace emberline {
@@ -14,7 +13,7 @@ using namespace std::chrono_literals;
 
 namespace {
 
-// By then a node whose key is right has mostly seen its order work, so a needless go-on does not move it.
+// By then a node whose key is right has mostly seen its order work.
 constexpr Duration other_history_borne = 30s;
 constexpr Duration other_history_remembered = 3min;
 // The call may have been a replay, and its neighbours' key the only one there is.
@@ -49,32 +48,31 @@ KeyStore::KeyStore(const NodeConfig& config, const Records& records, WriteQueue&
 
 // It is saved wrapped, so a data folder without its bundle gives no key away.
 void KeyStore::load_key(const Records& records) {
-    if (const auto record = records.find(key_record); record != records.end()) {
-        BitReader in{record->second};
-        const auto saved = static_cast<KeyNumber>(in.number_up_to(~KeyNumber{0}));
-        KeyWrap wrap{};
-        std::ranges::copy(in.raw(wrap.size()), wrap.begin());
-        if (unwrap(saved, wrap)) {
-            forget_before(saved);
-        }
+    BitReader in{record_at(records, key_record)};
+    const auto saved = static_cast<KeyNumber>(in.number_up_to(~KeyNumber{0}));
+    KeyWrap wrap{};
+    std::ranges::copy(in.raw(wrap.size()), wrap.begin());
+    if (unwrap(saved, wrap)) {
+        forget_before(saved);
     }
 }
 
-std::optional<MeshKey> KeyStore::open(KeyNumber later, const KeyWrap& wrap) const {
-    if (later <= number()) {
-        return std::nullopt;
-    }
-    std::optional<MeshKey> key = unwrap_key(config_.credentials.own, later, wrap);
+std::optional<MeshKey> KeyStore::open(KeyNumber wrapped, const KeyWrap& wrap) const {
+    std::optional<MeshKey> key = unwrap_key(config_.credentials.own, wrapped, wrap);
     for (const auto* others : {&config_.credentials.generation_keys, &config_.credentials.group_keys}) {
         for (const NodeKey& own : *others) {
-            key = key ? key : unwrap_key(own, later, wrap);
+            key = key ? key : unwrap_key(own, wrapped, wrap);
         }
     }
     return key;
 }
 
+std::optional<MeshKey> KeyStore::open_later(KeyNumber later, const KeyWrap& wrap) const {
+    return later > number() ? open(later, wrap) : std::nullopt;
+}
+
 bool KeyStore::unwrap(KeyNumber later, const KeyWrap& wrap) {
-    const std::optional<MeshKey> key = open(later, wrap);
+    const std::optional<MeshKey> key = open_later(later, wrap);
     if (key) {
         add_key(later, *key);
     }
@@ -92,13 +90,9 @@ bool KeyStore::keep(const KeyPage& page, ByteView signed_page) {
         return false;
     }
     Pages& held = pages_[page.number];
-    const Bytes& kept = held.signed_pages[page.page] = {signed_page.begin(), signed_page.end()};
-    held.wraps.insert(page.wraps.begin(), page.wraps.end());
-    for (const auto& [node, bits] : page.group_bits) {
-        held.group_wraps.emplace(IdGroup::around(node, bits), page.wraps.at(node));
-    }
+    held.add(page, signed_page);
     if (page.number == number()) {
-        gossip_store_.post({notice_key_of(page.page), page.number, kept});
+        gossip_store_.post({notice_key_of(page.page), page.number, held.signed_pages.at(page.page)});
     } else if (held.signed_pages.size() == page.pages) {
         // No sooner, or part of the mesh could move to a key for which the rest never get their wraps.
         next_ = std::max(next_.value_or(0), page.number);
@@ -112,10 +106,7 @@ bool KeyStore::keep(const KeyPage& page, ByteView signed_page) {
 
 void KeyStore::add_page(const KeyPage& page, ByteView signed_page) {
     // Its log may still be filling with what was given up.
-    const bool is_leaving =
-        sought_ &&
-        (is_left_behind(view_, sought_->view) || (view_ == sought_->left && view_ != sought_->view)) &&
-        page.number > number();
+    const bool is_leaving = sought_ && view_ == sought_->left && page.number > number();
     if (!(is_leaving && is_provisional_) && keep(page, signed_page)) {
         writes_.put(record_of(page.number, page.page), {signed_page.begin(), signed_page.end()});
     }
@@ -135,21 +126,55 @@ void KeyStore::switch_to_next() {
     }
 }
 
+bool KeyStore::take_key(KeyNumber later, std::uint32_t short_name, std::span<const Bytes> signed_pages) {
+    if (later == number()) {
+        if (short_name_of_key(keys().at(later)) != short_name) {
+            return false;
+        }
+        // It may have had the key from an answer, and only the pages let it pass that on.
+        for (const Bytes& bytes : signed_pages) {
+            add_page(read_order_as<KeyPage>(bytes).value(), bytes);
+        }
+        const std::map<std::size_t, Bytes>& held = pages_[later].signed_pages;
+        return later == 0 ||
+               (!held.empty() && held.size() == read_order_as<KeyPage>(held.begin()->second).value().pages);
+    }
+    Pages given;
+    std::size_t pages = 1;
+    for (const Bytes& bytes : signed_pages) {
+        const KeyPage page = read_order_as<KeyPage>(bytes).value();
+        given.add(page, bytes);
+        pages = page.pages;
+    }
+    const std::optional<KeyWrap> wrap = given.wrap_for(config_.id);
+    const std::optional<MeshKey> key = wrap ? open_later(later, *wrap) : std::nullopt;
+    if (!key || short_name_of_key(*key) != short_name || given.signed_pages.size() != pages) {
+        return false;
+    }
+    drop_pages_before(~KeyNumber{0});
+    next_.reset();
+    add_key(later, *key);
+    switch_to(later);
+    for (const auto& [place, bytes] : given.signed_pages) {
+        add_page(read_order_as<KeyPage>(bytes).value(), bytes);
+    }
+    return true;
+}
+
 void KeyStore::hear_key(Instant /*now*/, KeyNumber later) {
     switch_to(later);
 }
 
 void KeyStore::hear_answer(Instant now, const KeyAnswer& answer) {
     const OfferedWrap& offered = answer.wraps.at(config_.id);
-    const std::optional<MeshKey> key = open(answer.number, offered.wrap);
+    const std::optional<MeshKey> key = open_later(answer.number, offered.wrap);
     if (!key || offered != tagged_wrap(*key, answer, config_.id)) {
         return;
     }
-    const bool may_be_of_those_left =
-        sought_ && now < sought_->until && !answer.order_works && !is_left_behind(sought_->left, answer.view);
+    const bool may_be_of_those_left = sought_ && now < sought_->until && !answer.order_works;
     // A stray's history can lead through this node's view, if this card is as old as the drill.
     const bool may_be_a_strays = !answer.order_works && may_have_mesh_near_(now);
-    if (doubts_keys_of(now, answer.view) || may_be_of_those_left || may_be_a_strays ||
+    if (may_be_of_those_left || may_be_a_strays ||
         (are_two_sittings(offered.sitting, sitting_) && !gives_way_to(now, answer))) {
         return;
     }
@@ -158,13 +183,8 @@ void KeyStore::hear_answer(Instant now, const KeyAnswer& answer) {
 }
 
 // The sender's history does not lead through this node's view. As with logs, the mesh is the side whose order
-// works without the other. An order to go on may be a drill's, so it moves the key only with the log.
+// works without the other.
 bool KeyStore::gives_way_to(Instant now, const KeyAnswer& answer) {
-    const bool log_follows =
-        answer.order_works && answer.wraps.at(config_.id).went_on_at == static_cast<std::uint32_t>(tip_);
-    if ((is_provisional_ || log_follows) && is_left_behind(view_, answer.view)) {
-        return true;
-    }
     if (order_works_ || !answer.order_works) {
         return false;
     }
@@ -208,14 +228,11 @@ void KeyStore::drop_pages_before(KeyNumber limit) {
 }
 
 void KeyStore::follow_view(ViewNumber view, bool is_provisional) {
-    if (are_of_two_histories(std::exchange(view_, view), view)) {
-        other_history_.reset();
-    }
+    view_ = view;
     is_provisional_ = is_provisional;
 }
 
-void KeyStore::follow_order(SittingName sitting, bool order_works, LogHash tip) {
-    tip_ = tip;
+void KeyStore::follow_order(SittingName sitting, bool order_works) {
     sitting_ = sitting;
     order_works_ = order_works;
     if (order_works) {
@@ -227,26 +244,14 @@ bool KeyStore::has_key_on_trial() const {
     return is_provisional_ && number() > config_.orders.key_number;
 }
 
-bool KeyStore::doubts_keys_of(Instant now, ViewNumber view) const {
-    return is_left_behind(view, view_) ||
-           (sought_ && now < sought_->until && is_left_behind(view, sought_->view));
-}
-
-void KeyStore::hear_call(Instant now, const HistoryCall& call) {
-    const bool is_apart = are_of_two_histories(view_, call.view);
-    if (is_apart) {
-        call_ = call;
-    } else if (order_works_ || !call.order_works) {
-        return;
-    }
-    const bool is_later = !is_apart || is_left_behind(view_, call.view);
-    // The earlier history is given the later one's key, if that has the greater number.
-    if (is_later ? call.key > number() : call.key < number()) {
+void KeyStore::hear_of_working_key(Instant now, KeyNumber other) {
+    // A key with a greater number comes in an answer.
+    if (order_works_ || other > number()) {
         return;
     }
     prolong(other_history_, now);
-    if (is_later && has_key_on_trial() && hears_other_history(now)) {
-        sought_ = {call.view, now + history_sought_for, view_};
+    if (has_key_on_trial() && hears_other_history(now)) {
+        sought_ = {now + history_sought_for, view_};
         go_back();
     }
 }
@@ -256,7 +261,6 @@ bool KeyStore::hears_other_history(Instant now) const {
            now < other_history_->last + other_history_remembered;
 }
 
-// That leaves it as it was when it started empty.
 void KeyStore::go_back() {
     take_keys_of(config_);
     saved_before_ = number();
@@ -270,6 +274,14 @@ void KeyStore::go_back() {
 std::optional<KeyWrap> KeyStore::wrap_for(NodeId node) const {
     const auto held = pages_.find(number());
     return held == pages_.end() ? std::nullopt : held->second.wrap_for(node);
+}
+
+void KeyStore::Pages::add(const KeyPage& page, ByteView signed_page) {
+    signed_pages[page.page] = {signed_page.begin(), signed_page.end()};
+    wraps.insert(page.wraps.begin(), page.wraps.end());
+    for (const auto& [node, bits] : page.group_bits) {
+        group_wraps.emplace(IdGroup::around(node, bits), page.wraps.at(node));
+    }
 }
 
 // A group's wrap is of no use to a unit that was added later, but gives nothing away either.

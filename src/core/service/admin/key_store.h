@@ -6,8 +6,8 @@
 namespace emberline {
 
 // The key that a node uses, and every node's wrap of it. The wraps come in the log, and are held as notices
-// once their key is in use, for the nodes that missed them. A key belongs to a history: a node takes none
-// from one that its own has given up, or has parted from, and goes back only while it has no history yet.
+// once their key is in use, for the nodes that missed them. A node takes none from a log that its own
+// has parted from, and goes back only while it has delivered nothing.
 class KeyStore final : public KeyFeed {
 public:
     KeyStore(const NodeConfig& config, const Records& records, WriteQueue& writes, GossipStore& gossip_store);
@@ -16,18 +16,22 @@ public:
     void add_page(const KeyPage& page, ByteView signed_page);
     void hear(const Notice& notice);
     void follow_view(ViewNumber view, bool is_provisional);
-    void follow_order(SittingName sitting, bool order_works, LogHash tip);
+    void follow_order(SittingName sitting, bool order_works);
     // Under the key that this node has.
     void ask_whether_mesh_is_near(std::function<bool(Instant)> may_be) {
         may_have_mesh_near_ = std::move(may_be);
     }
-    void set_knows_of_split(bool knows) { knows_of_split_ = knows; }
-    [[nodiscard]] std::optional<HistoryCall> take_call() { return std::exchange(call_, std::nullopt); }
     [[nodiscard]] bool lacks(const KeyPage& page) const;
     // The newest later key of which all pages are here.
     [[nodiscard]] std::optional<KeyNumber> next() const { return next_; }
     // Does nothing at a node that was given no wrap.
     void switch_to_next();
+    // To the key of its bundle. That leaves it as it was when it started empty.
+    void go_back();
+    // Moves to the key with that number and short name, unless it is in use. False, with no change, unless
+    // all its pages are there, and one has a wrap for this node.
+    [[nodiscard]] bool take_key(KeyNumber later, std::uint32_t short_name,
+                                std::span<const Bytes> signed_pages);
     // The key that a restart would bring back. A later one is used at once, since a node that cannot write
     // still forwards, but only this one may be told.
     [[nodiscard]] KeyNumber saved_number() const;
@@ -40,12 +44,11 @@ public:
     void hear_key(Instant now, KeyNumber later) override;
     void hear_of_later_key(Instant now) override { heard_of_later_key_ = now; }
     void hear_answer(Instant now, const KeyAnswer& answer) override;
-    [[nodiscard]] bool doubts_keys_of(Instant now, ViewNumber view) const override;
-    void hear_call(Instant now, const HistoryCall& call) override;
-    [[nodiscard]] bool knows_of_split() const override { return knows_of_split_; }
+    void hear_of_working_key(Instant now, KeyNumber other) override;
     [[nodiscard]] bool order_works() const override { return order_works_; }
     [[nodiscard]] bool has_key_on_trial() const override;
     [[nodiscard]] std::optional<KeyWrap> wrap_for(NodeId node) const override;
+    [[nodiscard]] std::optional<MeshKey> open(KeyNumber wrapped, const KeyWrap& wrap) const override;
 
 private:
     struct Pages {
@@ -53,6 +56,7 @@ private:
         std::map<NodeId, KeyWrap> wraps;
         std::map<IdGroup, KeyWrap> group_wraps;
 
+        void add(const KeyPage& page, ByteView signed_page);
         [[nodiscard]] std::optional<KeyWrap> wrap_for(NodeId node) const;
     };
 
@@ -61,7 +65,6 @@ private:
         Instant last;
     };
     struct Sought {
-        ViewNumber view = 0;
         Instant until;
         ViewNumber left = 0;  // this node's own then
     };
@@ -70,10 +73,9 @@ private:
     [[nodiscard]] bool gives_way_to(Instant now, const KeyAnswer& answer);
     void load_key(const Records& records);
     [[nodiscard]] bool keep(const KeyPage& page, ByteView signed_page);
-    [[nodiscard]] std::optional<MeshKey> open(KeyNumber later, const KeyWrap& wrap) const;
+    [[nodiscard]] std::optional<MeshKey> open_later(KeyNumber later, const KeyWrap& wrap) const;
     bool unwrap(KeyNumber later, const KeyWrap& wrap);
     void switch_to(KeyNumber later);
-    void go_back();
     void drop_pages_before(KeyNumber limit);
 
     const NodeConfig& config_;
@@ -83,12 +85,9 @@ private:
     std::optional<KeyNumber> next_;
     ViewNumber view_ = 0;
     SittingName sitting_{};
-    LogHash tip_ = 0;
     bool order_works_ = false;
     std::function<bool(Instant)> may_have_mesh_near_ = [](Instant) { return false; };
     bool is_provisional_ = false;
-    bool knows_of_split_ = false;
-    std::optional<HistoryCall> call_;
     std::optional<Spell> other_history_;
     std::optional<Spell> outdone_;  // by answers from another sitting, where alone an order works
     std::optional<Sought> sought_;  // the history for which it went back, on the word of a call

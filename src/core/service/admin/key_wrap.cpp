@@ -58,4 +58,8 @@ std::optional<MeshKey> unwrap_key(const NodeKey& holder, KeyNumber number, const
     return key;
 }
 
+std::uint32_t short_name_of_key(const MeshKey& key) {
+    return boost::endian::load_little_u32(name_of_key(key).data());
+}
+
 }  // namespace emberline

@@ -10,6 +10,8 @@ namespace emberline {
 // It tells apart two histories' keys of one number, and gives neither away.
 using KeyName = std::array<std::uint8_t, 8>;
 [[nodiscard]] KeyName name_of_key(const MeshKey& key);
+// As a history's record has it.
+[[nodiscard]] std::uint32_t short_name_of_key(const MeshKey& key);
 
 [[nodiscard]] KeyWrap wrap_key(const NodeKey& holder, KeyNumber number, const MeshKey& key);
 // Nothing if it was made for another holder or number.

@@ -6,8 +6,8 @@
 
 namespace emberline {
 
-void write_label(BitWriter& out, const UnitLabel& label);
-[[nodiscard]] UnitLabel read_label(BitReader& in, NodeId id);
+template <typename Io, typename Label>
+void code_label(Io& io, Label& label);  // as in two_way.h
 // What a reader gets back: its place is rounded to about a centimetre. Throws InputError if it cannot travel.
 [[nodiscard]] UnitLabel as_recorded(const UnitLabel& label);
 

@@ -16,14 +16,15 @@ constexpr Duration look_gap = 1s;
 constexpr Duration courier_turn = 5s;
 constexpr Duration later_key_remembered = 2min;
 
-// A replacement takes its seat only once it has refilled its log. One of two seats never passes.
+// A replacement takes its seat only once it has refilled its log, and one of two seats only by an order to go
+// on.
 bool needs_replaced_voters(Instant now, const Order& order, const DuplicateIds& twins) {
     const Membership& view = order.membership();
     int replaced = 0;
     for (std::size_t seat = 0; seat < view.voter_indexes.size(); ++seat) {
         replaced += twins.may_be_replaced(view.voter_indexes[seat], view.voter_boots[seat]) ? 1 : 0;
     }
-    return replaced > 0 && view.voter_indexes.size() > 2 && replaced > order.status(now).voters_to_spare;
+    return replaced > 0 && replaced > order.status(now).voters_to_spare;
 }
 
 }  // namespace
@@ -66,6 +67,9 @@ std::optional<std::string> Revocation::carry(Instant now, std::span<const Bytes>
                             std::ranges::count(of_units->voided, config_.id) > 0)) {
             return "this console is among the revoked, so another must carry the order";
         }
+        if (std::holds_alternative<NewIncident>(*order)) {
+            return courier_->send_once(now, bytes);
+        }
     }
     if (courier_) {
         courier_->add(signed_orders);
@@ -78,11 +82,6 @@ void Revocation::step(Instant now, Order& order, const DuplicateIds& twins) {
         follow_news(now, order);
     }
     keys_.follow_view(order.membership().number, order.is_provisional());
-    keys_.set_knows_of_split(order.is_split());
-    if (const std::optional<HistoryCall> call = keys_.take_call();
-        call && !chain_.voided(call->own_since).contains(call->node)) {
-        order.hear_other_history(now, call->view, call->knows_of_split);
-    }
     // Damage may have taken the order, which says who must leave first.
     const bool changes_key = next_key_since_ && keys_.next() <= chain_.count();
     if (changes_key) {
@@ -210,6 +209,7 @@ RevocationStatus Revocation::status(Instant now) const {
             .key = keys_.saved_number(),
             .key_name = name_of_key(keys_.keys().begin()->second),
             .next_key = keys_.next(),
+            .displaced = chain_.roster().displaced_after(chain_.roster().index_of(keys_.saved_number())),
             .standing = standing(),
             .is_revoked = is_revoked_,
             .is_disowned = is_disowned_,

@@ -12,6 +12,7 @@ struct RevocationStatus {
     KeyNumber key = 0;  // in use
     KeyName key_name{};
     std::optional<KeyNumber> next_key;  // it has all its wraps, and waits for the revoked to leave the view
+    std::vector<NodeId> displaced;      // their replaced or retired units have the key in use
     Standing standing{};
     bool is_revoked = false;   // this node's own bundle; or replaced, or retired
     bool is_disowned = false;  // and that is because it came from an old copy of the register

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <set>
+#include <utility>
 
 #include "core/service/census/census_round.h"
 #include "core/service/census/census_table.h"
@@ -11,7 +12,7 @@ namespace emberline {
 
 // Finds out which units answer, and what has changed at each. A console calls one only while somebody looks,
 // so a mesh that nobody watches pays nothing. docs/maintainers/receipts.md has the rules.
-class Census final : public HelloFeed {
+class Census final : public HelloFeed, public SurveyFeed {
 public:
     struct Host {
         const NodeConfig& config;
@@ -24,6 +25,7 @@ public:
         // A census has taken this unit's identity, or its own has fetched them all.
         std::function<void(UnitIdentity)> on_told = [](UnitIdentity) {};
         std::function<std::vector<NodeId>()> units = [] { return std::vector<NodeId>{}; };  // on the roster
+        std::function<SurveyedNode(Instant)> own_links = [](Instant) { return SurveyedNode{}; };
     };
 
     // The references outlive it.
@@ -32,8 +34,17 @@ public:
     // Calls a census as soon as the air is free of others, unless the last one is recent.
     void want(Instant now, Stamp mesh_time, bool eager);
     [[nodiscard]] bool is_wanted() const { return wanted_since_.has_value(); }
+    // Asks who answers from now on, however recent the last census is.
+    void call_roll(Stamp mesh_time) { roll_since_ = mesh_time; }
+    // Those who have, rising. Nothing before a call, and until its census has ended.
+    [[nodiscard]] std::optional<std::vector<NodeId>> roll() const;
     // Calls a census of links as soon as the air is free of others, and the table has had one.
     void want_links(Instant now, Stamp mesh_time);
+    void want_survey() override { wants_survey_ = true; }
+    [[nodiscard]] bool is_surveying(Instant now, Stamp mesh_time) const override {
+        return latest_.only_links && is_under_way(now, mesh_time);
+    }
+    [[nodiscard]] std::vector<SurveyedNode> take_survey() override { return std::exchange(new_links_, {}); }
     // Calls one that any other may end.
     void fetch_identities(Instant now, Stamp mesh_time);
     [[nodiscard]] bool is_under_way(Instant now, Stamp mesh_time) const;
@@ -54,7 +65,7 @@ public:
     void forget_reports() { table_.forget_reports(); }
     // All but its last command.
     [[nodiscard]] UnitStatus status_of(NodeId unit, Stamp mesh_time) const;
-    [[nodiscard]] const auto& neighbours() const { return tally_.senders(); }  // of the last minutes
+    [[nodiscard]] const auto& neighbours() const { return neighbours_; }  // of the last minutes
     [[nodiscard]] LinkSurvey links(Stamp mesh_time) const;
 
 private:
@@ -65,15 +76,21 @@ private:
         bool is_gathering = false;
     };
 
+    struct Heard {
+        BootId boot{};
+        Instant at;
+    };
+
     void call_if_wanted(Instant now, Stamp mesh_time);
     void call_for_links_if_wanted(Instant now, Stamp mesh_time);
     void join(Instant now, Stamp mesh_time, const CensusCall& call);
-    [[nodiscard]] Answers answer_to(const CensusCall& call, bool is_first_answer);
+    [[nodiscard]] Answers answer_to(Instant now, const CensusCall& call, bool is_first_answer);
     void drop_replaced(Answers& answers) const;
     void gather(Instant now, const Answers& answers);
     void note_holder(Instant now, NodeId sender, const CensusPiggyback& rider);
     [[nodiscard]] std::optional<Instant> due() const;
     [[nodiscard]] Duration quiet_needed(Instant now) const;
+    [[nodiscard]] bool may_end_census() const;
     [[nodiscard]] bool is_anothers_under_way(Instant now, Stamp mesh_time) const;
     [[nodiscard]] bool gives_way(Stamp mesh_time, bool is_second_call) const;
     [[nodiscard]] bool still_holds(Stamp called, Stamp mesh_time) const;
@@ -110,16 +127,19 @@ private:
     std::optional<Stamp> first_call_;    // if its last call only repeated that one
     bool is_awaited_ = false;            // somebody waits for the table
     std::optional<Stamp> wanted_since_;  // a census must be this recent
-    std::optional<Answers> gathered_;    // while its own call is being answered
+    Stamp roll_since_ = 0;
+    std::optional<Answers> gathered_;  // while its own call is being answered
     Instant last_answer_;
     Instant awake_at_;
     std::optional<Stamp> kept_air_at_;  // when it last said that it was gathering those
     Word word_;
     Stamp gives_way_until_ = 0;
 
-    HelloTally tally_;
-    bool wants_links_ = false;
-    LinkReports links_;
+    std::map<NodeId, Heard> neighbours_;
+    bool wants_links_ = false;   // for somebody to look at
+    bool wants_survey_ = false;  // the same, to plan slots by
+    std::vector<SurveyedNode> links_;
+    std::vector<SurveyedNode> new_links_;
     Stamp links_at_ = 0;
     Stamp links_ended_ = 0;  // the last call for links that is over, at any console
 };

@@ -1,11 +1,13 @@
 #include "core/service/census/census_codec.h"
 
-#include "core/base/short_text.h"
+#include "core/base/two_way.h"
 #include "core/service/command/command_body.h"
 
 namespace emberline {
 
 namespace {
+
+using namespace two_way;
 
 constexpr NoticeKey result_key{.topic = Topic::census};
 constexpr std::uint64_t stamp_max = (std::uint64_t{1} << packed_stamp_bits_max) - 1;
@@ -18,7 +20,6 @@ constexpr unsigned battery_bits = 7;
 constexpr unsigned serial_bits = 8;
 constexpr unsigned gap_order_bits = 4;
 constexpr unsigned kind_bits = 2;
-constexpr unsigned hellos_order = 4;
 
 enum class CallKind : std::uint8_t { all_reports, changed_reports, identities, links };
 
@@ -29,228 +30,162 @@ CallKind kind_of(const CensusCall& call) {
     return call.since > 0 ? CallKind::changed_reports : CallKind::all_reports;
 }
 
-void write_call(BitWriter& out, const CensusCall& call) {
-    out.number(static_cast<std::uint64_t>(call.at), stamp_order);
-    out.bits(static_cast<std::uint64_t>(call.caller), node_bits);
-    out.bits(static_cast<std::uint64_t>(kind_of(call)), kind_bits);
-    if (kind_of(call) == CallKind::changed_reports) {
-        out.number(static_cast<std::uint64_t>(call.at - call.since), since_order);
+void code_call(auto& io, auto& call) {
+    number(io, call.at, {stamp_max, stamp_order});
+    bits(io, call.caller, node_bits);
+    const CallKind kind = bits(io, kind_of(call), kind_bits);
+    set(io, call.only_identities, kind == CallKind::identities);
+    set(io, call.only_links, kind == CallKind::links);
+    if (kind == CallKind::changed_reports) {
+        const auto most = static_cast<std::uint64_t>(call.at);
+        set(io, call.since, call.at - number(io, call.at - call.since, {most, since_order}));
     }
-}
-
-CensusCall read_call(BitReader& in) {
-    const std::uint64_t at = in.number_up_to(stamp_max, stamp_order);
-    const auto caller = static_cast<NodeId>(in.bits(node_bits));
-    const auto kind = static_cast<CallKind>(in.bits(kind_bits));
-    return {static_cast<Stamp>(at), caller,
-            static_cast<Stamp>(kind == CallKind::changed_reports ? at - in.number_up_to(at, since_order) : 0),
-            kind == CallKind::identities, kind == CallKind::links};
 }
 
 // Ids go as the gaps between them, in a code that suits the mean gap. A whole mesh takes a bit for each.
-template <typename Value>
-unsigned gap_order_of(const std::map<NodeId, Value>& by_id) {
+unsigned gap_order_of(const Answers& answers) {
     const std::size_t gap =
-        by_id.empty() ? 0 : static_cast<std::size_t>(by_id.rbegin()->first) / by_id.size();
+        answers.empty() ? 0 : static_cast<std::size_t>(answers.rbegin()->first) / answers.size();
     return static_cast<unsigned>(std::bit_width(gap / 2));
-}
-
-std::uint64_t read_next_id(BitReader& in, std::uint64_t last, unsigned order) {
-    return last + (last < units_max ? in.number_up_to(units_max - last - 1, order) + 1 : in.fail());
-}
-
-void write_hellos(BitWriter& out, const HelloCounts& hellos) {
-    const unsigned order = gap_order_of(hellos.heard);
-    out.number(hellos.said, hellos_order);
-    out.number(hellos.heard.size(), count_order);
-    out.bits(order, gap_order_bits);
-    std::uint64_t last = 0;
-    for (const auto& [id, count] : hellos.heard) {
-        out.number(static_cast<std::uint64_t>(id) - last - 1, order);
-        out.number(count, hellos_order);
-        last = static_cast<std::uint64_t>(id);
-    }
-}
-
-HelloCounts read_hellos(BitReader& in) {
-    const auto read_count = [&] {
-        return static_cast<std::uint8_t>(in.number_up_to(tallied_hellos_max, hellos_order));
-    };
-    HelloCounts hellos{.said = read_count()};
-    std::uint64_t left = in.number_up_to(tallied_neighbours_max, count_order);
-    const auto order = static_cast<unsigned>(in.bits(gap_order_bits));
-    for (std::uint64_t id = 0; left > 0 && in.ok(); --left) {
-        id = read_next_id(in, id, order);
-        hellos.heard[static_cast<NodeId>(id)] = read_count();
-    }
-    return hellos;
 }
 
 // Units mostly say the same few words, so a list spells each out once.
 using Texts = std::vector<std::string>;
 
-void write_text(BitWriter& out, const std::string& text, Texts& spelled) {
-    const auto known = std::ranges::find(spelled, text);
-    out.number(static_cast<std::uint64_t>(known - spelled.begin()));
-    if (known == spelled.end()) {
-        write_short_text(out, text);
-        spelled.push_back(text);
-    }
-}
-
-std::string read_text(BitReader& in, Texts& spelled) {
-    const std::uint64_t place = in.number_up_to(spelled.size());
+void code_text(auto& io, auto& words, Texts& spelled) {
+    const auto known = static_cast<std::size_t>(std::ranges::find(spelled, words) - spelled.begin());
+    const std::size_t place = number(io, known, {spelled.size()});
     if (place == spelled.size()) {
-        spelled.push_back(read_short_text(in));
+        text(io, words);
+        spelled.push_back(words);
     }
-    return spelled[place];
+    set(io, words, spelled[place]);
 }
 
-void write_report(BitWriter& out, const CensusCall& call, const UnitReport& report, Texts& spelled) {
-    out.flag(report.identity.has_value());
-    if (report.identity) {
-        write_identity(out, *report.identity);
+// These two take a unit's report, or a topic's.
+auto outcome_in(auto& report) {
+    return std::tie(report.index, report.mark, report.receipt, report.reason);
+}
+
+void code_outcome(auto& io, auto& report, Texts& spelled) {
+    using enum ReceiptState;
+    if (flag(io, report.index > 0)) {
+        number(io, report.index, {log_index_max, index_order, 1});
+        bits(io, report.mark, log_mark_bits);
     }
+    if (flag(io, report.receipt != delivered)) {
+        set(io, report.receipt, flag(io, report.receipt == failed) ? failed : done);
+    }
+    if (report.receipt == failed) {
+        code_text(io, report.reason, spelled);
+    }
+}
+
+void code_survey(BitWriter& out, const CensusCall& call, NodeId /*id*/, const UnitReport& report) {
+    maybe(out, report.identity, [&](UnitIdentity identity) { write_identity(out, identity); });
     if (call.only_links) {
-        write_hellos(out, report.hellos);
+        write_surveyed(out, report.links);
+    }
+}
+
+void code_survey(BitReader& in, const CensusCall& call, NodeId id, UnitReport& report) {
+    maybe(in, report.identity, [&](UnitIdentity& identity) { identity = read_identity(in); });
+    if (call.only_links) {
+        report.links = read_surveyed(in, id);
+    }
+}
+
+void code_state(auto& io, auto& report, Texts& spelled) {
+    maybe(io, report.state.battery_percent,
+          [&](auto& percent) { check(io, bits(io, percent, battery_bits) <= battery_percent_max); });
+    code_text(io, report.state.text, spelled);
+    code_outcome(io, report, spelled);
+    list(io, report.state.topics, {topics_max}, [&](auto& topic) {
+        code_text(io, topic.name, spelled);
+        const bool is_expected = flag(io, topic.is_ready.has_value());
+        const bool is_ready = flag(io, topic.is_ready.value_or(false));
+        check(io, is_expected || !is_ready);
+        set(io, topic.is_ready, is_expected ? std::optional{is_ready} : std::nullopt);
+        flag(io, topic.has_position);
+        if (flag(io, outcome_in(topic) == outcome_in(report))) {
+            set(io, outcome_in(topic), outcome_in(report));
+        } else {
+            code_outcome(io, topic, spelled);
+        }
+    });
+}
+
+void code_answers(auto& io, const CensusCall& call, auto& answers) {
+    const std::size_t count = number(io, answers.size(), {units_max, count_order});
+    if (count == 0) {
         return;
     }
-    out.flag(report.state.battery_percent.has_value());
-    if (report.state.battery_percent) {
-        out.bits(*report.state.battery_percent, battery_bits);
-    }
-    write_text(out, report.state.text, spelled);
-    out.flag(report.index > 0);
-    if (report.index > 0) {
-        out.number(report.index - 1, index_order);
-        out.bits(static_cast<std::uint64_t>(report.mark), log_mark_bits);
-    }
-    out.flag(report.receipt != ReceiptState::delivered);
-    if (report.receipt != ReceiptState::delivered) {
-        out.flag(report.receipt == ReceiptState::failed);
-    }
-    if (report.receipt == ReceiptState::failed) {
-        write_text(out, report.reason, spelled);
-    }
-}
-
-UnitReport read_report(BitReader& in, const CensusCall& call, Texts& spelled) {
-    UnitReport report;
-    if (in.flag()) {
-        report.identity = read_identity(in);
-    }
-    if (call.only_links) {
-        report.hellos = read_hellos(in);
-        return report;
-    }
-    if (in.flag()) {
-        const std::uint64_t percent = in.bits(battery_bits);
-        report.state.battery_percent = percent <= battery_percent_max ? percent : in.fail();
-    }
-    report.state.text = read_text(in, spelled);
-    if (in.flag()) {
-        report.index = in.number_up_to(log_index_max - 1, index_order) + 1;
-        report.mark = static_cast<LogMark>(in.bits(log_mark_bits));
-    }
-    if (in.flag()) {
-        report.receipt = in.flag() ? ReceiptState::failed : ReceiptState::done;
-    }
-    if (report.receipt == ReceiptState::failed) {
-        report.reason = read_text(in, spelled);
-    }
-    return report;
-}
-
-void write_answers(BitWriter& out, const CensusCall& call, const Answers& answers) {
-    out.number(answers.size(), count_order);
-    if (answers.empty()) {
-        return;
-    }
-    const unsigned order = gap_order_of(answers);
+    const unsigned order = bits(io, gap_order_of(answers), gap_order_bits);
     const bool has_reports =
-        std::ranges::any_of(answers, [](const auto& one) { return one.second.has_value(); });
-    out.bits(order, gap_order_bits);
-    out.flag(has_reports);
+        flag(io, std::ranges::any_of(answers, [](const auto& one) { return one.second.has_value(); }));
     Texts spelled;
     std::uint64_t last = 0;
-    for (const auto& [id, report] : answers) {
-        out.number(static_cast<std::uint64_t>(id) - last - 1, order);
-        last = static_cast<std::uint64_t>(id);
-        if (has_reports) {
-            out.flag(report.has_value());
+    items(io, answers, count, [&](auto& answer) {
+        check(io, last < units_max);
+        last += number(io, static_cast<std::uint64_t>(answer.first) - last, {units_max - last, order, 1});
+        const NodeId id = set(io, answer.first, static_cast<NodeId>(last));
+        if (has_reports && flag(io, answer.second.has_value())) {
+            code_survey(io, call, id, value(io, answer.second));
+            if (!call.only_links && !call.only_identities) {
+                code_state(io, value(io, answer.second), spelled);
+            }
         }
-        if (report) {
-            write_report(out, call, *report, spelled);
-        }
-    }
+    });
 }
 
-Answers read_answers(BitReader& in, const CensusCall& call) {
-    Answers answers;
-    Texts spelled;
-    std::uint64_t left = in.number_up_to(units_max, count_order);
-    const auto order = static_cast<unsigned>(left > 0 ? in.bits(gap_order_bits) : 0);
-    const bool has_reports = left > 0 && in.flag();
-    for (std::uint64_t id = 0; left > 0 && in.ok(); --left) {
-        id = read_next_id(in, id, order);
-        answers[static_cast<NodeId>(id)] =
-            has_reports && in.flag() ? std::optional{read_report(in, call, spelled)} : std::nullopt;
-    }
-    return answers;
+void code_rider(auto& io, auto& rider) {
+    code_call(io, rider.call);
+    number(io, rider.place.recalls, {census_level_max});
+    number(io, rider.place.level, {census_level_max, level_order});
+    flag(io, rider.forwarder);
+    flag(io, rider.wants_result);
+    flag(io, rider.has_more);
+    bits(io, rider.parent, node_bits);
+    bits(io, rider.serial, serial_bits);
+    number(io, rider.detours, {census_detours_max});
+    code_answers(io, rider.call, rider.answers);
+    list(io, rider.acknowledgements, {census_acknowledgements_max}, [&](auto& heard) {
+        bits(io, heard.first, node_bits);
+        bits(io, heard.second, serial_bits);
+    });
+}
+
+void code_result(auto& io, auto& result) {
+    code_call(io, result.call);
+    flag(io, result.has_reports);
+    code_answers(io, result.call, result.answers);
 }
 
 }  // namespace
 
 Bytes encode_rider(const CensusPiggyback& rider) {
     BitWriter out;
-    write_call(out, rider.call);
-    out.number(static_cast<std::uint64_t>(rider.place.recalls));
-    out.number(static_cast<std::uint64_t>(rider.place.level), level_order);
-    out.flag(rider.forwarder);
-    out.flag(rider.wants_result);
-    out.flag(rider.has_more);
-    out.bits(static_cast<std::uint64_t>(rider.parent), node_bits);
-    out.bits(rider.serial, serial_bits);
-    write_answers(out, rider.call, rider.answers);
-    out.number(rider.acknowledgements.size());
-    for (const auto& [sender, serial] : rider.acknowledgements) {
-        out.bits(static_cast<std::uint64_t>(sender), node_bits);
-        out.bits(serial, serial_bits);
-    }
+    code_rider(out, rider);
     return std::move(out).take();
 }
 
 std::optional<CensusPiggyback> decode_rider(ByteView bytes) {
     BitReader in{bytes};
-    const CensusCall call = read_call(in);
-    CensusPiggyback rider{.call = call,
-                          .place = {static_cast<int>(in.number_up_to(census_level_max)),
-                                    static_cast<int>(in.number_up_to(census_level_max, level_order))},
-                          .forwarder = in.flag(),
-                          .wants_result = in.flag(),
-                          .has_more = in.flag(),
-                          .parent = static_cast<NodeId>(in.bits(node_bits)),
-                          .serial = static_cast<std::uint8_t>(in.bits(serial_bits)),
-                          .answers = read_answers(in, call)};
-    for (std::uint64_t left = in.number_up_to(census_acknowledgements_max); left > 0; --left) {
-        const auto sender = static_cast<NodeId>(in.bits(node_bits));
-        rider.acknowledgements[sender] = static_cast<std::uint8_t>(in.bits(serial_bits));
-    }
+    CensusPiggyback rider;
+    code_rider(in, rider);
     return in.ok() && in.rest().empty() ? std::optional{std::move(rider)} : std::nullopt;
 }
 
 Notice census_notice(const CensusResult& result) {
     BitWriter out;
-    write_call(out, result.call);
-    out.flag(result.has_reports);
-    write_answers(out, result.call, result.answers);
+    code_result(out, result);
     return {result_key, static_cast<std::uint64_t>(result.posted()), std::move(out).take()};
 }
 
 std::optional<CensusResult> read_census_notice(const Notice& notice) {
     BitReader in{notice.body};
-    const CensusCall call = read_call(in);
-    CensusResult result{call, in.flag(), read_answers(in, call)};
+    CensusResult result;
+    code_result(in, result);
     const bool is_sound = in.ok() && in.rest().empty() && notice.key == result_key &&
                           notice.version >= static_cast<std::uint64_t>(result.call.at) &&
                           notice.version <= stamp_max;

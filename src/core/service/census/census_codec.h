@@ -5,10 +5,10 @@
 
 #include "core/base/bits.h"
 #include "core/replica/gossip_store.h"
-#include "core/service/census/hello_tally.h"
 #include "core/service/census/unit_status.h"
 #include "core/service/receipt/target_receipt.h"
 #include "core/service/roster/unit_identity.h"
+#include "core/wire/survey.h"
 
 namespace emberline {
 
@@ -18,7 +18,7 @@ struct CensusCall {
     NodeId caller{};
     Stamp since = 0;  // the caller has all reports as they stood at the call of this time; 0 if it has none
     bool only_identities = false;  // nobody looks at the table, which stays as it is
-    bool only_links = false;       // a report has an identity and `hellos`
+    bool only_links = false;       // a survey: a report has an identity and `links`
     auto operator<=>(const CensusCall&) const = default;
 };
 
@@ -29,7 +29,7 @@ struct UnitReport {
     std::string reason;
     LogMark mark{};                        // at `index`
     std::optional<UnitIdentity> identity;  // a shared result has no room for these
-    HelloCounts hellos;
+    SurveyedNode links;
     bool operator==(const UnitReport&) const = default;
 };
 
@@ -37,6 +37,9 @@ struct UnitReport {
 using Answers = std::map<NodeId, std::optional<UnitReport>>;
 
 inline constexpr int census_level_max = 1023;
+inline constexpr int census_detours_max = 1 << 17;  // more than a census has slots
+// It has a frame to itself, but for what the node's health has to say.
+inline constexpr std::size_t census_rider_bytes_max = 184;
 inline constexpr std::size_t census_acknowledgements_max = 12;
 
 // Answers flow to ever nearer places.
@@ -58,6 +61,7 @@ struct CensusPiggyback {
     bool has_more = false;    // its sender holds answers besides these
     NodeId parent = no_node;  // that is to take the answers over, and acknowledge them
     std::uint8_t serial = 0;
+    int detours = 0;  // that any of the answers may have taken
     Answers answers;
     std::map<NodeId, std::uint8_t> acknowledgements;  // of senders' serials
     bool operator==(const CensusPiggyback&) const = default;

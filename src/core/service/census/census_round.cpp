@@ -1,6 +1,7 @@
 #include "core/service/census/census_round.h"
 
 #include <cmath>
+#include <ranges>
 #include <utility>
 
 #include "core/base/deadline.h"
@@ -14,11 +15,10 @@ using namespace std::chrono_literals;
 
 constexpr Duration outward_hop = 100ms;
 // Time for three tries, so that few answers miss their parent's turn and travel alone.
-constexpr Duration inward_hop = 1000ms;
+constexpr Duration inward_hop = 700ms;
 constexpr Duration window_per_neighbour = 40ms;
 constexpr Duration retry_gap = 300ms;
 constexpr int tries_per_parent = 3;
-constexpr std::size_t long_queue = 40;  // answers
 constexpr int turns_before_detour = 3;
 // Where every link is a neck, a detour leads to the line's far end and back.
 constexpr int neck_turns_before_detour = 10;
@@ -32,10 +32,12 @@ constexpr int recall_hops = 3;
 constexpr Duration recall_gap = 10s;
 // A console that relays may be gone before its turn, so it claims to be further out.
 constexpr int moving_hop = 3;
-// The hello keeps room for the links of twenty neighbours.
-constexpr std::size_t rider_bytes_max = 64;
-// Two long reports may take as much as the longest one does. One to a hello would double a census.
-constexpr std::size_t pair_bytes_max = 100;
+// An acknowledgement names an id and a serial. A replaced unit may run beside its replacement, and neither
+// may take the other's.
+constexpr std::uint32_t serials_per_generation = 101;
+// Beside a batch there is room for so many, and for its counts to grow.
+constexpr std::size_t riding_acknowledgements = 2;
+constexpr std::size_t batch_bytes_max = census_rider_bytes_max - 12;
 
 // A node with a full table stands in a crowd, which may be the whole mesh.
 Duration window_for(const CensusRound::Setting& setting) {
@@ -53,8 +55,7 @@ Duration pause_after(int setbacks) {
 void fill(CensusPiggyback& rider, Answers& from) {
     while (!from.empty()) {
         const auto last = rider.answers.insert(rider.answers.end(), from.extract(from.begin()));
-        const std::size_t count = rider.answers.size();
-        if (count > 1 && encode_rider(rider).size() > (count == 2 ? pair_bytes_max : rider_bytes_max)) {
+        if (rider.answers.size() > 1 && encode_rider(rider).size() > batch_bytes_max) {
             from.insert(rider.answers.extract(last));
             return;
         }
@@ -63,8 +64,8 @@ void fill(CensusPiggyback& rider, Answers& from) {
 
 }  // namespace
 
-// A field is seldom more hops wide than the root of its nodes. Where it is, the outer levels do not wait for
-// each other.
+// A usual field is seldom more hops wide than the root of its nodes. Levels further out than was thought do
+// not wait for each other, so their answers travel in many small batches.
 CensusRound::CensusRound(Instant now, const Setting& setting, Seed seed)
     : call_(setting.call),
       self_(setting.self),
@@ -75,10 +76,11 @@ CensusRound::CensusRound(Instant now, const Setting& setting, Seed seed)
       detour_turn_(!necks_.empty() && necks_.size() >= setting.neighbours ? neck_turns_before_detour
                                                                           : turns_before_detour),
       random_(seed),
-      depth_(static_cast<int>(std::sqrt(static_cast<double>(setting.nodes)))),
+      depth_(std::max(static_cast<int>(std::sqrt(static_cast<double>(setting.nodes))), setting.width_hops)),
       window_(window_for(setting)),
       inward_(setting.called + depth_ * outward_hop),
       place_{.level = is_caller() ? 0 : census_level_max},
+      serial_(static_cast<std::uint8_t>(setting.generation * serials_per_generation)),
       call_due_(is_caller() ? now : now + random_.between({}, window_)) {
     for (const auto& [id, report] : is_caller() ? Answers{} : setting.own) {
         const bool is_short = !report || report == UnitReport{.identity = report->identity};
@@ -88,6 +90,11 @@ CensusRound::CensusRound(Instant now, const Setting& setting, Seed seed)
 
 bool CensusRound::has_answered() const {
     return !is_caller() && !spare_.contains(self_) && !waiting_.contains(self_) && !batch_.contains(self_);
+}
+
+UnitReport* CensusRound::own_report() {
+    const auto own = waiting_.find(self_);
+    return own != waiting_.end() && own->second ? &*own->second : nullptr;
 }
 
 Instant CensusRound::turn_of(int level) const {
@@ -107,13 +114,14 @@ bool CensusRound::should_stray() const {
 }
 
 void CensusRound::hear(Instant now, NodeId sender, const CensusPiggyback& rider) {
+    const bool had_batch = !batch_.empty();
     follow(now, sender, rider);
     if (const auto mine = rider.acknowledgements.find(self_);
         mine != rider.acknowledgements.end() && mine->second == serial_ && !batch_.empty()) {
         hear_acknowledgement(now, sender);
     }
     if (!is_caller()) {
-        hear_answers(sender, rider);
+        rider.parent == self_ ? take(sender, rider) : overhear(now, sender, rider);
     }
     if (rider.parent == self_ || (is_caller() && rider.parent != no_node)) {
         result_wanted_ = result_wanted_ || rider.wants_result;
@@ -122,7 +130,7 @@ void CensusRound::hear(Instant now, NodeId sender, const CensusPiggyback& rider)
             acknowledgements_[sender] = rider.serial;
         }
     }
-    plan_batch(now);
+    plan_batch(now, rider.parent == self_ || (had_batch && batch_.empty()));
 }
 
 // A detour may be the only way out, for any number of batches. Only an answer that comes back shows that it
@@ -133,6 +141,7 @@ void CensusRound::hear_acknowledgement(Instant now, NodeId sender) {
     taker.failures = 0;
     tries_ = 0;
     bool has_circled = false;
+    std::ranges::copy(handed | std::views::keys, std::inserter(passed_, passed_.end()));
     if (taker.place.is_nearer_than(place_)) {
         circles_ = 0;
     } else {
@@ -147,13 +156,13 @@ void CensusRound::hear_acknowledgement(Instant now, NodeId sender) {
         }
         taker.failures = tries_per_parent;
     }
-    batch_due_ = std::max(now, rests_until_);
+    batch_due_.reset();
 }
 
 // A place is fixed once it has been announced, so that no answer goes round in a circle.
 void CensusRound::follow(Instant now, NodeId sender, const CensusPiggyback& rider) {
     if (Peer& peer = peers_[sender]; peer.place != rider.place || peer.forwarder != rider.forwarder) {
-        peer = {.place = rider.place, .forwarder = rider.forwarder, .batch = std::move(peer.batch)};
+        peer = {.place = rider.place, .forwarder = rider.forwarder};
     }
     if (std::erase(necks_, sender) > 0 && necks_.empty() && has_called_) {
         call_due_.reset();
@@ -166,29 +175,56 @@ void CensusRound::follow(Instant now, NodeId sender, const CensusPiggyback& ride
     }
     if (!is_caller() && next.is_nearer_than(place_) && (!has_called_ || is_recalled)) {
         place_ = next;
+        forget_passed();
         if (!call_due_ && forwarder_) {
             call_due_ = now + random_.between({}, window_);
         }
     }
 }
 
-void CensusRound::hear_answers(NodeId sender, const CensusPiggyback& rider) {
-    if (rider.parent == self_) {
-        Peer& child = peers_.at(sender);
-        // A serial alone would not do, since it starts again when the child does.
-        if (std::pair batch{rider.serial, rider.answers}; batch != child.batch) {
-            child.batch = std::move(batch);
-            waiting_.insert(rider.answers.begin(), rider.answers.end());
-        }
-        // It could reach no nearer node, so it is no way on.
-        child.failures = place_.is_nearer_than(rider.place) ? child.failures : quick_tries;
+// A batch that is on its way may come back before its acknowledgement does, so that then counts for nothing.
+void CensusRound::forget_passed() {
+    passed_.clear();
+    waiting_.merge(std::exchange(batch_, {}));
+}
+
+// An answer that this node has passed on can come back only by a further detour, or to a nearer place.
+void CensusRound::take(NodeId sender, const CensusPiggyback& rider) {
+    const bool is_detour = !place_.is_nearer_than(rider.place);
+    if (const int detours = rider.detours + (is_detour ? 1 : 0); detours > detours_) {
+        detours_ = std::min(detours, census_detours_max);
+        forget_passed();
     }
+    for (const auto& answer : rider.answers) {
+        spare_.erase(answer.first);
+        if (!passed_.contains(answer.first) && !batch_.contains(answer.first)) {
+            waiting_.insert(answer);
+        }
+    }
+    // It could reach no nearer node, so it is no way on.
+    if (is_detour) {
+        peers_.at(sender).failures = quick_tries;
+    }
+}
+
+void CensusRound::overhear(Instant now, NodeId sender, const CensusPiggyback& rider) {
+    const bool is_ahead =
+        rider.parent != no_node && rider.place.is_nearer_than(place_) && rider.detours >= detours_;
+    const bool had_batch = !batch_.empty();
     for (const auto& [id, report] : rider.answers) {
         if (id != sender || rider.parent != no_node) {
             spare_.erase(id);
         } else if (forwarder_) {
             spare_[id] = report;
         }
+        if (is_ahead) {
+            passed_.insert(id);
+            waiting_.erase(id);
+            batch_.erase(id);
+        }
+    }
+    if (had_batch && batch_.empty()) {
+        hear_acknowledgement(now, sender);
     }
 }
 
@@ -197,28 +233,37 @@ bool CensusRound::has_given_up() const {
     return tries_ >= quick_tries && waiting_.empty() && batch_.size() == batch_.count(self_);
 }
 
-void CensusRound::plan_batch(Instant now) {
+// A node is pressed when a batch has just come or gone. The next then goes with the acknowledgement.
+void CensusRound::plan_batch(Instant now, bool is_pressed) {
     if ((spare_.empty() && waiting_.empty() && batch_.empty()) || has_given_up()) {
         batch_due_.reset();
-    } else if (!batch_due_ && has_called_) {
-        batch_due_ = std::max({now, rests_until_, moves_ ? now : turn_of(place_.level)}) +
-                     random_.between({}, window_ / 2);
+    } else if (has_called_ && (!batch_due_ || (is_pressed && batch_.empty()))) {
+        // A batch waits for the node's turn only so that it may fill.
+        const bool waits = !moves_ && now < turn_of(place_.level) &&
+                           encode_rider({.call = call_, .answers = waiting_}).size() < batch_bytes_max;
+        const Duration lot = waits || !is_pressed ? random_.between({}, window_ / 2) : Duration{};
+        if (!batch_due_ || (is_pressed && !waits)) {
+            batch_due_ = std::max(waits ? turn_of(place_.level) : now, rests_until_) + lot;
+        }
     }
 }
 
 std::optional<CensusPiggyback> CensusRound::say(Instant now) {
-    CensusPiggyback rider{
-        .call = call_, .forwarder = forwarder_ || is_caller(), .wants_result = result_wanted_};
-    if (is_due(now, acknowledgement_due_)) {
-        rider.acknowledgements = std::exchange(acknowledgements_, {});
-        acknowledgement_due_.reset();
-    } else if (is_due(now, call_due_)) {
-        repeat_call(now, rider);
-    } else if (is_due(now, batch_due_)) {
-        send_batch(now, rider);
-    } else {
+    CensusPiggyback rider{.call = call_,
+                          .place = place_,
+                          .forwarder = forwarder_ || is_caller(),
+                          .wants_result = result_wanted_,
+                          .detours = detours_};
+    if (!is_due(now, due())) {
         return std::nullopt;
     }
+    if (is_due(now, call_due_) && !acknowledgement_due_) {
+        repeat_call(now, rider);
+    } else if (is_due(now, batch_due_) && acknowledgements_.size() <= riding_acknowledgements) {
+        send_batch(now, rider);
+    }
+    rider.acknowledgements = std::exchange(acknowledgements_, {});
+    acknowledgement_due_.reset();
     rider.place = place_;
     rider.has_more = !waiting_.empty() || (!batch_.empty() && rider.parent == no_node);
     return rider;
@@ -240,7 +285,7 @@ void CensusRound::repeat_call(Instant now, CensusPiggyback& rider) {
             waiting_.insert(spare_.extract(id));
         }
     }
-    plan_batch(now + 2 * window_);
+    plan_batch(now + 2 * window_, false);
     if (!necks_.empty() && ++calls_ < neck_calls_max) {
         call_due_ = now + window_ + inward_hop;
     }
@@ -258,10 +303,10 @@ void CensusRound::send_batch(Instant now, CensusPiggyback& rider) {
     rider.answers = batch_;
     rider.serial = serial_;
     batch_due_ = now + retry_gap + random_.between({}, window_ * std::min(tries_, 2 * tries_per_parent) / 4);
-    // Few nodes have a long queue, so they need not spread their tries, and the whole census waits for them.
-    // Nobody waits for a census of identities.
-    if (!call_.only_identities && waiting_.size() >= long_queue && tries_ < 2 * tries_per_parent) {
-        batch_due_ = now + retry_gap;
+    // Few nodes have a second batch waiting, so they need not spread their tries, and the whole census waits
+    // for them. Nobody waits for a census of identities.
+    if (!call_.only_identities && waiting_.size() >= batch_.size() && tries_ < 2 * tries_per_parent) {
+        batch_due_ = now + retry_gap / 2;
     }
     *batch_due_ += pause_after(++tries_ - quick_tries);
     if (has_given_up()) {

@@ -13,6 +13,8 @@ namespace emberline {
 // with no state to report has answered by that, if a forwarder takes its id on. Then the levels speak in turn
 // from the outside in, as in TAG (Madden et al., 2002). Each node hands what it has to one nearer neighbour,
 // by stop-and-wait. What it has acknowledged is its to carry: it may slow down, but never gives that up.
+// Lost acknowledgements leave copies, which would multiply over many hops. So a node forgets an answer that a
+// nearer one has, unless a detour may have brought it back.
 // A caller may drive off meanwhile, so it calls again, and that goes a few hops.
 class CensusRound {
 public:
@@ -24,9 +26,11 @@ public:
         bool forwarder = false;
         bool moves = false;
         bool wants_result = false;
-        std::size_t nodes = 0;       // in the mesh, roughly
+        std::size_t nodes = 0;  // in the mesh, roughly
+        int width_hops = 0;
         std::size_t neighbours = 0;  // of this node
         std::vector<NodeId> necks;   // those of them that may hear the call from nobody else
+        std::uint32_t generation = 0;
     };
 
     CensusRound(Instant now, const Setting& setting, Seed seed);
@@ -35,6 +39,9 @@ public:
     // Nothing if it has nothing to say yet.
     [[nodiscard]] std::optional<CensusPiggyback> say(Instant now);
     [[nodiscard]] std::optional<Instant> due() const;
+
+    // Null once it is on its way.
+    [[nodiscard]] UnitReport* own_report();
 
     // Its own slot may be jammed at the parent, so the next try should go in another.
     [[nodiscard]] bool should_stray() const;
@@ -56,18 +63,19 @@ private:
         CensusPlace place;
         bool forwarder = false;
         int failures = 0;
-        std::pair<std::uint8_t, Answers> batch;  // the last that it sent here, with its serial
     };
 
     [[nodiscard]] bool is_caller() const { return call_.caller == self_; }
     void follow(Instant now, NodeId sender, const CensusPiggyback& rider);
     void hear_acknowledgement(Instant now, NodeId sender);
-    void hear_answers(NodeId sender, const CensusPiggyback& rider);
+    void forget_passed();
+    void take(NodeId sender, const CensusPiggyback& rider);
+    void overhear(Instant now, NodeId sender, const CensusPiggyback& rider);
     void repeat_call(Instant now, CensusPiggyback& rider);
     void send_batch(Instant now, CensusPiggyback& rider);
     [[nodiscard]] NodeId choose_parent() const;
     [[nodiscard]] Instant turn_of(int level) const;
-    void plan_batch(Instant now);
+    void plan_batch(Instant now, bool is_pressed);
     [[nodiscard]] bool has_given_up() const;
 
     CensusCall call_;
@@ -84,10 +92,12 @@ private:
     CensusPlace place_;
     std::map<NodeId, Peer> peers_;
 
-    Answers spare_;    // overheard; whoever names one first must carry it
-    Answers waiting_;  // this node must carry these
-    Answers batch_;    // not yet acknowledged
-    std::uint8_t serial_ = 0;
+    Answers spare_;            // overheard; whoever names one first must carry it
+    Answers waiting_;          // this node must carry these
+    Answers batch_;            // not yet acknowledged
+    std::set<NodeId> passed_;  // from this place, after so many detours
+    int detours_ = 0;
+    std::uint8_t serial_;
     bool has_called_ = false;
     int calls_ = 0;
     int tries_ = 0;

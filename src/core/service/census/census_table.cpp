@@ -3,15 +3,14 @@
 namespace emberline {
 
 void CensusTable::take(const CensusCall& call, const Answers& answers, bool has_reports) {
-    if (call.only_identities) {
+    if (call.only_identities || call.only_links) {
         return;
     }
     for (const auto& [id, report] : answers) {
         Row& row = rows_[id];
         row.heard = std::max(row.heard, call.at);
         // "No change" says nothing to a console that missed an earlier one.
-        if (has_reports && !call.only_links && call.at > row.reported &&
-            (report || row.reported >= call.since)) {
+        if (has_reports && call.at > row.reported && (report || row.reported >= call.since)) {
             row.report = report.value_or(call.since > 0 ? row.report : UnitReport{});
             row.reported = call.at;
         }

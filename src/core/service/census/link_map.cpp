@@ -5,29 +5,13 @@
 #include "core/base/link_graph.h"
 
 namespace emberline {
-namespace {
 
-constexpr int hellos_per_heard_max = 3;
-
-// The better way counts: a unit that has just started has heard too few, and its list may be cut short.
-std::map<LinkMap::Link, bool> judge_links(const LinkReports& reports, const std::set<NodeId>& gone) {
-    std::map<LinkMap::Link, bool> is_sound;
-    for (const auto& [listener, counts] : reports) {
-        for (const auto& [sender, heard] : counts.heard) {
-            const auto told = reports.find(sender);
-            const bool moves = told != reports.end() && told->second.said == 0;
-            if (!moves && sender != listener && !gone.contains(sender) && !gone.contains(listener)) {
-                is_sound[std::minmax(listener, sender)] |=
-                    told == reports.end() || heard * hellos_per_heard_max >= told->second.said;
-            }
+LinkMap map_links(std::span<const SurveyedNode> survey, std::set<NodeId> gone) {
+    for (const SurveyedNode& node : survey) {
+        if (node.is_console) {
+            gone.insert(node.id);
         }
     }
-    return is_sound;
-}
-
-}  // namespace
-
-LinkMap map_links(const LinkReports& reports, const std::set<NodeId>& gone) {
     LinkMap map;
     std::vector<NodeId> units;
     std::map<NodeId, std::size_t> vertices;
@@ -38,13 +22,20 @@ LinkMap map_links(const LinkReports& reports, const std::set<NodeId>& gone) {
         }
         return found->second;
     };
-    for (const auto& [unit, counts] : reports) {
-        if (counts.said > 0 && !gone.contains(unit)) {
-            vertex_of(unit);
+    std::map<LinkMap::Link, bool> links;
+    for (const SurveyedNode& node : survey) {
+        if (gone.contains(node.id)) {
+            continue;
+        }
+        vertex_of(node.id);
+        for (const SurveyedLink& link : node.links) {
+            if (link.from != node.id && !gone.contains(link.from)) {
+                links[std::minmax(node.id, link.from)] |= !link.is_weak;
+            }
         }
     }
     std::vector<GraphEdge> edges;
-    for (const auto& [link, is_sound] : judge_links(reports, gone)) {
+    for (const auto& [link, is_sound] : links) {
         (is_sound ? map.sound : map.weak).push_back(link);
         if (is_sound) {
             const std::size_t one = vertex_of(link.first);

@@ -1,28 +1,26 @@
 // What a census of links says about how the fixed units hold together.
 #pragma once
 
+#include <map>
 #include <set>
+#include <span>
 
-#include "core/service/census/hello_tally.h"
+#include "core/wire/survey.h"
 
 namespace emberline {
-
-// By unit. A console says nothing, since it moves.
-using LinkReports = std::map<NodeId, HelloCounts>;
 
 struct LinkMap {
     using Link = std::pair<NodeId, NodeId>;
 
     std::vector<Link> sound;
-    std::vector<Link> weak;  // neither end hears a third of the other's hellos
+    std::vector<Link> weak;
     // By sound links alone:
     std::vector<NodeId> apart;                    // those outside the largest piece
     std::map<NodeId, std::size_t> single_points;  // in it, with how many others their loss would part from it
 };
 
-// Leaves out those who are `gone`. A link to one whose answer was lost counts as sound, so that no unit is
-// called a single point for want of it.
-[[nodiscard]] LinkMap map_links(const LinkReports& reports, const std::set<NodeId>& gone);
+// Leaves out those who are `gone`, and consoles, since they move.
+[[nodiscard]] LinkMap map_links(std::span<const SurveyedNode> survey, std::set<NodeId> gone);
 
 struct LinkSurvey {
     bool is_under_way = false;

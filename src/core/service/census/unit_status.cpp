@@ -13,6 +13,12 @@ std::optional<std::string> state_fault(const UnitState& state) {
     if (state.battery_percent > battery_percent_max) {
         return "a battery's level is a percentage, from 0 to 100";
     }
+    const auto is_misspelled = [](const TopicReport& topic) {
+        return short_text_fault(topic.name).has_value();
+    };
+    if (state.topics.size() > topics_max || std::ranges::any_of(state.topics, is_misspelled)) {
+        return fmt::format("a unit has at most {} topics, and each is a short text", topics_max);
+    }
     return std::nullopt;
 }
 

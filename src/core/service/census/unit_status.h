@@ -3,15 +3,31 @@
 
 #include "core/port/config.h"
 #include "core/service/console/command.h"
+#include "core/service/receipt/target_receipt.h"
 
 namespace emberline {
 
 inline constexpr std::uint8_t battery_percent_max = 100;
 
+inline constexpr std::size_t topics_max = 8;  // of one unit
+
+struct TopicReport {
+    std::string name;
+    std::optional<bool> is_ready;  // a program serves it. Nothing if none is expected
+    bool has_position = false;     // which the unit's state gives
+    LogIndex index = 0;            // of its last standing command; 0 if there is none
+    // Of that command. The node fills these in.
+    LogMark mark{};
+    ReceiptState receipt = ReceiptState::delivered;
+    std::string reason;
+    bool operator==(const TopicReport&) const = default;
+};
+
 // What a unit's application says of it.
 struct UnitState {
     std::optional<std::uint8_t> battery_percent;
     std::string text;  // a short text, such as "closed"
+    std::vector<TopicReport> topics;
     bool operator==(const UnitState&) const = default;
 };
 

@@ -3,12 +3,16 @@
 #include <fmt/core.h>
 #include <xxhash.h>
 
-#include "core/base/short_text.h"
+#include <set>
+
+#include "core/base/two_way.h"
 #include "core/service/command/command_body.h"
 
 namespace emberline {
 
 namespace {
+
+using namespace two_way;
 
 constexpr unsigned code_bits = 8 * sizeof(NameCode);
 constexpr std::uint32_t zone_keys = 1U << code_bits;
@@ -18,6 +22,9 @@ constexpr unsigned size_order = 4;
 std::optional<std::string> zone_fault(const ZoneAddress& zone) {
     if (const std::optional<std::string> fault = short_text_fault(zone.name)) {
         return "the zone's name " + *fault;
+    }
+    if (zone.shown_at == LogIndex{0} || zone.shown_at > log_index_max) {
+        return "the zone was shown at no index of a log";
     }
     if (zone.name.empty() || zone.except.size() > zone_exceptions_max) {
         return fmt::format("a zone needs a name, and leaves out {} units at most", zone_exceptions_max);
@@ -33,71 +40,31 @@ bool names_roster(const Entry& entry) {
     return entry.by_name || entry.roster_number > 0;
 }
 
-template <typename Item>
-void write_items(BitWriter& out, const std::vector<Item>& items, unsigned bits) {
-    for (const Item item : items) {
-        out.bits(static_cast<std::uint64_t>(item), bits);
-    }
-}
-
-template <typename Item>
-std::vector<Item> read_items(BitReader& in, std::uint64_t count, unsigned bits) {
-    std::vector<Item> items(count);
-    std::ranges::generate(items, [&] { return static_cast<Item>(in.bits(bits)); });
-    return items;
-}
-
-void write_marks(BitWriter& out, const Entry& entry) {
-    out.number(entry.passed_by.size());
-    write_items(out, entry.passed_by, code_bits);
-    out.number(entry.overtaken.size());
-    write_items(out, entry.overtaken, retry_tag_bits_max);
-}
-
-void read_marks(BitReader& in, Entry& entry) {
-    entry.passed_by = read_items<NameCode>(in, in.number_up_to(passed_by_max), code_bits);
-    entry.overtaken = read_items<RetryTag>(in, in.number_up_to(overtaken_max), retry_tag_bits_max);
-    if (!has_marks(entry)) {
-        in.fail();
-    }
+void code_marks(auto& io, auto& entry) {
+    list(io, entry.passed_by, {passed_by_max}, [&](auto& zone) { bits(io, zone, code_bits); });
+    list(io, entry.overtaken, {overtaken_max}, [&](auto& mark) { bits(io, mark, retry_tag_bits_max); });
+    check(io, has_marks(entry));
 }
 
 // The usual one, of names alone, takes a bit.
-void write_wording(BitWriter& out, const Entry& entry) {
-    out.flag(entry.wording != Wording{});
-    if (entry.wording == Wording{}) {
+void code_wording(auto& io, auto& entry) {
+    set(io, entry.by_name, true);
+    check(io, !entry.zone);
+    auto& wording = value(io, entry.wording);
+    if (!flag(io, wording != Wording{})) {
         return;
     }
-    out.number(listed_zones(entry).size());
-    for (const std::string& zone : listed_zones(entry)) {
-        write_short_text(out, zone);
-    }
+    list(io, wording.zones, {listed_zones_max}, [&](auto& zone) { text(io, zone); });
+    Wording coded;
     for (const NodeId target : entry.targets) {
-        out.flag(is_reached_by_zone(entry, target));
-        if (!is_reached_by_zone(entry, target)) {
-            out.flag(!is_reached_by_name(entry, target));
+        if (flag(io, is_reached_by_zone(entry, target))) {
+            coded.members.push_back(target);
+        } else if (flag(io, !is_reached_by_name(entry, target))) {
+            coded.numbered.push_back(target);
         }
     }
-}
-
-void read_wording(BitReader& in, Entry& entry) {
-    entry.by_name = true;
-    Wording& wording = entry.wording.emplace();
-    if (entry.zone) {
-        in.fail();
-    }
-    if (!in.flag()) {
-        return;
-    }
-    wording.zones.resize(in.number_up_to(listed_zones_max));
-    std::ranges::generate(wording.zones, [&] { return read_short_text(in); });
-    for (const NodeId target : entry.targets) {
-        if (in.flag()) {
-            wording.members.push_back(target);
-        } else if (in.flag()) {
-            wording.numbered.push_back(target);
-        }
-    }
+    set(io, wording.members, coded.members);
+    set(io, wording.numbered, coded.numbered);
 }
 
 bool has_sound_wording(const Entry& entry) {
@@ -112,45 +79,33 @@ constexpr std::size_t announces_marks = 1;
 constexpr std::size_t announces_roster = 2;   // its number, and any marks
 constexpr std::size_t announces_wording = 3;  // and those
 
-// Of a list that has `least` items at least. After what is announced, the list's own count follows.
-void write_count(BitWriter& out, const Entry& entry, std::size_t count, std::size_t least, std::size_t most) {
-    if (!names_roster(entry) && !has_marks(entry)) {
-        out.number(count - least);
-        return;
+std::size_t announcement_of(const Entry& entry) {
+    if (!names_roster(entry)) {
+        return has_marks(entry) ? announces_marks : 0;
     }
-    const std::size_t with_roster = entry.wording ? announces_wording : announces_roster;
-    out.number(most - least + (names_roster(entry) ? with_roster : announces_marks));
-    if (names_roster(entry)) {
-        entry.wording ? write_wording(out, entry) : out.flag(entry.by_name);
-        out.number(entry.roster_number);
-        out.flag(has_marks(entry));
-    }
-    if (has_marks(entry)) {
-        write_marks(out, entry);
-    }
-    out.number(count);
+    return entry.wording ? announces_wording : announces_roster;
 }
 
-std::uint64_t read_count(BitReader& in, Entry& entry, std::size_t least, std::size_t most) {
-    const std::uint64_t count = in.number_up_to(most - least + announces_wording) + least;
-    if (count <= most) {
-        return count;
+// Of a list that has `least` items at least. After what is announced, the list's own count follows.
+std::size_t code_count(auto& io, auto& entry, std::size_t count, std::size_t least, std::size_t most) {
+    const std::size_t first = number(io, announcement_of(entry) > 0 ? most + announcement_of(entry) : count,
+                                     {.most = most + announces_wording, .least = least});
+    if (first <= most) {
+        return first;
     }
-    if (count > most + announces_marks) {
-        if (count == most + announces_wording) {
-            read_wording(in, entry);
-        } else {
-            entry.by_name = in.flag();
-        }
-        entry.roster_number = static_cast<AdminNumber>(in.number_up_to(~AdminNumber{0}));
-        if (!entry.by_name && entry.roster_number == 0) {
-            in.fail();
-        }
+    if (first == most + announces_wording) {
+        code_wording(io, entry);
+    } else if (first == most + announces_roster) {
+        flag(io, entry.by_name);
     }
-    if (count == most + announces_marks || in.flag()) {
-        read_marks(in, entry);
+    if (first > most + announces_marks) {
+        number(io, entry.roster_number);
+        check(io, names_roster(entry));
     }
-    return in.number_up_to(most);
+    if (first == most + announces_marks || flag(io, has_marks(entry))) {
+        code_marks(io, entry);
+    }
+    return number(io, count, {most});
 }
 
 }  // namespace
@@ -201,6 +156,23 @@ std::vector<NameKey> keys_of(const UnitLabel& unit) {
     return keys;
 }
 
+std::vector<NodeId> members_by(std::span<const ZoneSpell> spells, const Entry& entry) {
+    const std::string zone = plain_name(entry.zone.value().name);
+    const auto members_at = [&](LogIndex index) {
+        std::set<NodeId> ids;
+        for (const ZoneSpell& spell : spells) {
+            if (spell.lasts_at(index) && plain_name(spell.zone) == zone && !is_left_out(entry, spell.unit)) {
+                ids.insert(spell.unit);
+            }
+        }
+        return ids;
+    };
+    const auto [own, shown] = indexes_of_membership(entry);
+    std::vector<NodeId> ids;
+    std::ranges::set_intersection(members_at(own), members_at(shown), std::back_inserter(ids));
+    return ids;
+}
+
 std::optional<std::string> address_fault(const Entry& entry) {
     if (const std::optional<std::string> fault = short_text_fault(entry.subject)) {
         return "the subject " + *fault;
@@ -227,27 +199,20 @@ std::optional<std::string> address_fault(const Entry& entry) {
     return entry.zone ? zone_fault(*entry.zone) : std::nullopt;
 }
 
-void write_zones(BitWriter& out, const Entry& entry) {
-    if (!entry.zone) {
-        write_count(out, entry, entry.quiet_zones.size(), 1, quiet_zones_max);
-        write_items(out, entry.quiet_zones, code_bits);
+template <typename Io, typename Command>
+void code_zones(Io& io, Command& entry) {
+    if (!entry.zone && !entry.targets.empty()) {
+        items(io, entry.quiet_zones, code_count(io, entry, entry.quiet_zones.size(), 1, quiet_zones_max),
+              [&](auto& zone) { bits(io, zone, code_bits); });
         return;
     }
-    write_short_text(out, entry.zone->name);
-    out.number(entry.zone->size, size_order);
-    write_count(out, entry, entry.zone->except.size(), 0, zone_exceptions_max);
-    write_items(out, entry.zone->except, node_bits);
+    auto& zone = value(io, entry.zone);
+    text(io, zone.name);
+    number(io, zone.size, {units_max, size_order});
+    items(io, zone.except, code_count(io, entry, zone.except.size(), 0, zone_exceptions_max),
+          [&](auto& unit) { bits(io, unit, node_bits); });
 }
-
-void read_zones(BitReader& in, Entry& entry) {
-    if (!entry.targets.empty()) {
-        entry.quiet_zones = read_items<NameCode>(in, read_count(in, entry, 1, quiet_zones_max), code_bits);
-        return;
-    }
-    ZoneAddress& zone = entry.zone.emplace();
-    zone.name = read_short_text(in);
-    zone.size = static_cast<std::uint16_t>(in.number_up_to(units_max, size_order));
-    zone.except = read_items<NodeId>(in, read_count(in, entry, 0, zone_exceptions_max), node_bits);
-}
+template void code_zones(BitWriter&, const Entry&);
+template void code_zones(BitReader&, Entry&);
 
 }  // namespace emberline

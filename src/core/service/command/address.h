@@ -3,7 +3,7 @@
 #pragma once
 
 #include "core/base/bits.h"
-#include "core/port/directory.h"
+#include "core/port/former_roster.h"
 #include "core/service/command/entry.h"
 
 namespace emberline {
@@ -22,6 +22,8 @@ inline constexpr std::size_t quiet_zones_max = few_targets_max * zones_per_unit_
 inline constexpr std::size_t passed_by_max = 220;  // the longest command has room for these
 inline constexpr std::size_t overtaken_max = 64;   // or for these
 inline constexpr std::size_t listed_zones_max = targets_max;
+// Stands first in a list that had no room for all its zones. No zone in a list can have a comma.
+inline constexpr std::string_view unlisted_zones = ",";
 inline constexpr std::size_t entry_keys_max = targets_max + listed_zones_max + 1;
 
 [[nodiscard]] std::vector<NameKey> keys_named(const Entry& entry);
@@ -30,11 +32,14 @@ inline constexpr std::size_t entry_keys_max = targets_max + listed_zones_max + 1
 // Those by which an entry can reach that unit with that label.
 [[nodiscard]] std::vector<NameKey> keys_of(const UnitLabel& unit);
 
+// The units that a zone's entry is for, as far as those spells tell. Rising.
+[[nodiscard]] std::vector<NodeId> members_by(std::span<const ZoneSpell> spells, const Entry& entry);
+
 // Why its zone, subject or condition cannot travel, in words; nothing if they can.
 [[nodiscard]] std::optional<std::string> address_fault(const Entry& entry);
 
 // The zone of an entry that has no targets, or the quiet zones of one that has, and the marks of either.
-void write_zones(BitWriter& out, const Entry& entry);
-void read_zones(BitReader& in, Entry& entry);
+template <typename Io, typename Command>
+void code_zones(Io& io, Command& entry);  // as in two_way.h
 
 }  // namespace emberline

@@ -5,13 +5,15 @@
 #include <algorithm>
 #include <utility>
 
-#include "core/base/short_text.h"
+#include "core/base/two_way.h"
 #include "core/service/command/address.h"
 #include "core/service/command/compression.h"
 
 namespace emberline {
 
 namespace {
+
+using namespace two_way;
 
 constexpr unsigned target_count_bits = 3;
 constexpr unsigned target_bits = 16;
@@ -40,13 +42,30 @@ constexpr unsigned brief_waited_order = 1;
 constexpr unsigned compressed_mark = 1U | address_field << 1U;
 constexpr unsigned compressed_mark_bits = 1 + field_bits;
 
+// No earlier release set the zones' flag without the address's or the tag's. So that announces the form of a
+// command with a span, in which only the expiry's flag keeps its meaning.
+constexpr unsigned spanned_mask = tag_field | address_field | zones_field | subject_field;
+constexpr unsigned spanned_fields = zones_field;
+
+constexpr Stamp span_step = 4;
+constexpr std::uint64_t span_steps_max = (std::uint64_t{1} << packed_stamp_bits_max) / span_step;
+constexpr unsigned span_end_order = 6;
+constexpr unsigned span_width_order = 2;
+constexpr unsigned clock_span_end_order = 16;
+constexpr unsigned giver_name_bits = 16;
+constexpr unsigned giver_count_bits = 32;
+constexpr std::array<std::string_view, 3> usual_topics{"", gate_topic, siren_topic};
+constexpr unsigned usual_topic_bits = 2;
+
 struct Head {
     unsigned fields = 0;
     bool is_brief = false;
     bool has_try_tag = false;  // a brief body says so after its fields
     bool is_compressed = false;
 
+    [[nodiscard]] bool has(unsigned field) const { return (fields & field) != 0; }
     [[nodiscard]] ProofKind proof() const { return static_cast<ProofKind>(fields >> proof_shift); }
+    [[nodiscard]] bool has_span() const { return (fields & spanned_mask) == spanned_fields; }
 };
 
 // An expiry is a binary floating-point number, if that holds it exactly. The last shift is an escape, for any
@@ -79,6 +98,9 @@ unsigned fields_of(const Entry& entry) {
 
 Head head_of(const Entry& entry) {
     const unsigned fields = fields_of(entry);
+    if (entry.span) {
+        return {(fields & ~spanned_mask) | spanned_fields};
+    }
     const bool has_one_target =
         fields == brief_targeted && entry.targets.size() == 1 && !entry.if_quiet_since;
     if (try_tag_of(entry)) {
@@ -105,10 +127,11 @@ void write_flags(BitWriter& out, const TryTag& tag) {
 }
 
 // All of a try's tag but the low bits of its hash.
-void write_tag_end(BitWriter& out, TryTag tag, std::optional<std::uint32_t> unseen) {
-    if (unseen) {
+void code_tag_end(BitWriter& out, const Entry& entry) {
+    TryTag tag = try_tag_of(entry).value();
+    if (entry.unseen) {
         write_flags(out, announces_unseen);
-        out.number(*unseen, unseen_order);
+        out.number(*entry.unseen, unseen_order);
     }
     const std::uint64_t hash = std::exchange(tag.hash, 0);
     const auto usual = static_cast<std::size_t>(std::ranges::find(usual_flags, tag) - usual_flags.begin());
@@ -118,66 +141,43 @@ void write_tag_end(BitWriter& out, TryTag tag, std::optional<std::uint32_t> unse
     }
 }
 
-RetryTag read_tag_end(BitReader& in, std::uint64_t low_bits, std::optional<std::uint32_t>& unseen) {
+void code_tag_end(BitReader& in, Entry& entry) {
     const auto usual = static_cast<std::size_t>(in.bits(usual_flags_bits));
     TryTag tag = usual < usual_flags.size() ? usual_flags.at(usual)
                                             : TryTag{0, in.flag(), in.flag(), in.flag(), in.flag()};
-    if (usual == usual_flags.size() && tag == announces_unseen && !unseen) {
-        unseen = static_cast<std::uint32_t>(in.number_up_to(unseen_max, unseen_order));
-        return read_tag_end(in, low_bits, unseen);
+    if (usual == usual_flags.size() && tag == announces_unseen && !entry.unseen) {
+        entry.unseen = static_cast<std::uint32_t>(in.number_up_to(unseen_max, unseen_order));
+        return code_tag_end(in, entry);
     }
-    tag.hash = low_bits | in.bits(tag.is_short ? 0 : retry_tag_bits_max - retry_tag_bits_min)
-                              << retry_tag_bits_min;
-    return packed(tag);
+    tag.hash = entry.retry_tag.value() | in.bits(tag.is_short ? 0 : retry_tag_bits_max - retry_tag_bits_min)
+                                             << retry_tag_bits_min;
+    entry.retry_tag = packed(tag);
 }
 
-void write_former_tag(BitWriter& out, RetryTag tag) {
-    const bool is_long = tag >> retry_tag_bits_min != 0;
-    out.flag(is_long);
-    out.bits(tag, is_long ? retry_tag_bits_max : retry_tag_bits_min);
+void code_try_tag(auto& io, auto& entry) {
+    bits(io, value(io, entry.retry_tag), retry_tag_bits_min);
+    code_tag_end(io, entry);
 }
 
-RetryTag read_former_tag(BitReader& in) {
-    return in.bits(in.flag() ? retry_tag_bits_max : retry_tag_bits_min);
+void code_former_tag(auto& io, auto& tag) {
+    bits(io, tag, flag(io, tag >> retry_tag_bits_min != 0) ? retry_tag_bits_max : retry_tag_bits_min);
 }
 
-void write_times(BitWriter& out, const Entry& entry) {
+void code_times(auto& io, auto& entry) {
     const std::uint32_t expiry = entry.expires_after_s.value_or(0);
-    const auto shift = static_cast<unsigned>(std::bit_width(expiry >> expiry_digit_bits));
-    if (!entry.long_wait_s && !entry.lead && lowest_bits(expiry, shift) == 0) {
-        out.bits(shift, expiry_shift_bits);
-        out.bits(expiry >> shift, expiry_digit_bits);
+    const auto least_shift = static_cast<unsigned>(std::bit_width(expiry >> expiry_digit_bits));
+    const bool is_exact = !entry.long_wait_s && !entry.lead && lowest_bits(expiry, least_shift) == 0;
+    const unsigned shift = bits(io, is_exact ? least_shift : expiry_escape, expiry_shift_bits);
+    if (shift != expiry_escape) {
+        set(io, entry.expires_after_s, bits(io, expiry >> shift, expiry_digit_bits) << shift);
         return;
     }
-    out.bits(expiry_escape, expiry_shift_bits);
-    for (const std::optional<std::uint32_t>& seconds : {entry.expires_after_s, entry.long_wait_s}) {
-        out.flag(seconds.has_value());
-        if (seconds) {
-            out.bits(*seconds, carried_seconds_bits);
-        }
-    }
-    out.flag(entry.lead.has_value());
-    if (entry.lead) {
-        out.bits(*entry.lead, carried_lead_bits);
-    }
+    maybe(io, entry.expires_after_s, [&](auto& seconds) { bits(io, seconds, carried_seconds_bits); });
+    maybe(io, entry.long_wait_s, [&](auto& seconds) { bits(io, seconds, carried_seconds_bits); });
+    maybe(io, entry.lead, [&](auto& ticks) { bits(io, ticks, carried_lead_bits); });
 }
 
-void read_times(BitReader& in, Entry& entry) {
-    if (const std::uint64_t shift = in.bits(expiry_shift_bits); shift != expiry_escape) {
-        entry.expires_after_s = static_cast<std::uint32_t>(in.bits(expiry_digit_bits) << shift);
-        return;
-    }
-    for (std::optional<std::uint32_t>* seconds : {&entry.expires_after_s, &entry.long_wait_s}) {
-        if (in.flag()) {
-            *seconds = static_cast<std::uint32_t>(in.bits(carried_seconds_bits));
-        }
-    }
-    if (in.flag()) {
-        entry.lead = static_cast<std::uint32_t>(in.bits(carried_lead_bits));
-    }
-}
-
-void write_address(BitWriter& out, const Entry& entry) {
+void code_targets(BitWriter& out, const Entry& entry) {
     const auto targets =
         entry.targets.empty() || entry.zone ? std::span{&no_node, 1} : std::span{entry.targets};
     if (targets.size() <= few_targets_max) {
@@ -187,30 +187,23 @@ void write_address(BitWriter& out, const Entry& entry) {
         out.bits(static_cast<std::uint64_t>(no_node), target_bits);
         out.number(targets.size() - few_targets_max - 1);
     }
-    for (const NodeId target : targets) {
-        out.bits(static_cast<std::uint64_t>(target), target_bits);
-    }
-    out.bits(entry.waited_s, waited_bits);
-    out.flag(entry.if_quiet_since.has_value());
-    if (entry.if_quiet_since) {
-        out.number(*entry.if_quiet_since, index_order);
-    }
+    std::ranges::for_each(targets, [&](NodeId target) { bits(out, target, target_bits); });
 }
 
-void read_address(BitReader& in, Entry& entry) {
-    entry.targets.resize(in.bits(target_count_bits) + 1);
-    if (entry.targets.size() == 2 && static_cast<NodeId>(BitReader{in}.bits(target_bits)) == no_node) {
+void code_targets(BitReader& in, Entry& entry) {
+    std::size_t count = in.bits(target_count_bits) + 1;
+    if (count == 2 && static_cast<NodeId>(BitReader{in}.bits(target_bits)) == no_node) {
         std::ignore = in.bits(target_bits);
-        entry.targets.resize(in.number_up_to(targets_max - few_targets_max - 1) + few_targets_max + 1);
+        count = in.number_up_to(targets_max - few_targets_max - 1) + few_targets_max + 1;
     }
-    for (NodeId& target : entry.targets) {
-        target = static_cast<NodeId>(in.bits(target_bits));
-    }
+    items(in, entry.targets, count, [&](NodeId& target) { bits(in, target, target_bits); });
     std::erase(entry.targets, no_node);
-    entry.waited_s = static_cast<std::uint8_t>(in.bits(waited_bits));
-    if (in.flag()) {
-        entry.if_quiet_since = in.number_up_to(log_index_max, index_order);
-    }
+}
+
+void code_address(auto& io, auto& entry) {
+    code_targets(io, entry);
+    bits(io, entry.waited_s, waited_bits);
+    maybe(io, entry.if_quiet_since, [&](auto& index) { number(io, index, {log_index_max, index_order}); });
 }
 
 // No earlier release set the zones' or the subject's flag without the address's. So the first of those
@@ -270,69 +263,162 @@ Head read_head(BitReader& in, MessageKind kind) {
     return head;
 }
 
-void write_brief_fields(BitWriter& out, const Entry& entry) {
-    out.bits(entry.retry_tag.value(), retry_tag_bits_min);
-    if (!entry.targets.empty()) {
-        out.number(static_cast<std::uint64_t>(entry.targets.front()), brief_target_order);
-        out.number(entry.waited_s, brief_waited_order);
+void code_one_target(auto& io, auto& entry) {
+    const NodeId target =
+        number(io, entry.targets.empty() ? no_node : entry.targets.front(), {.order = brief_target_order});
+    if (target != no_node) {
+        set(io, entry.targets, std::vector{target});
     }
-    // Those fields come to an odd number of bits, so an earlier release has padded them with a zero.
-    if (const std::optional<TryTag> tag = try_tag_of(entry)) {
-        out.flag(true);
-        write_tag_end(out, *tag, entry.unseen);
-    }
+    number(io, entry.waited_s, {.order = brief_waited_order});
 }
 
-void read_brief_fields(BitReader& in, unsigned fields, Entry& entry) {
-    entry.retry_tag = in.bits(retry_tag_bits_min);
-    if (fields == brief_targeted) {
-        entry.targets = {static_cast<NodeId>(in.number_up_to((1U << target_bits) - 1, brief_target_order))};
-        std::erase(entry.targets, no_node);
-        entry.waited_s = static_cast<std::uint8_t>(in.number_up_to(waited_unknown, brief_waited_order));
-        if (in.flag()) {
-            entry.retry_tag = read_tag_end(in, *entry.retry_tag, entry.unseen);
+void code_brief_fields(auto& io, Head head, auto& entry) {
+    bits(io, value(io, entry.retry_tag), retry_tag_bits_min);
+    if (head.fields == brief_targeted) {
+        code_one_target(io, entry);
+        // Those fields come to an odd number of bits, so an earlier release has padded them with a zero.
+        if (flag(io, head.has_try_tag)) {
+            code_tag_end(io, entry);
         }
     }
 }
 
-void write_fields(BitWriter& out, const Entry& entry) {
-    if (const std::optional<TryTag> tag = try_tag_of(entry)) {
-        out.bits(tag->hash, retry_tag_bits_min);
-        write_tag_end(out, *tag, entry.unseen);
-    } else if (entry.retry_tag) {
-        write_former_tag(out, *entry.retry_tag);
+void code_fields(auto& io, Head head, auto& entry) {
+    if (head.has(tag_field)) {
+        head.has_try_tag ? code_try_tag(io, entry) : code_former_tag(io, value(io, entry.retry_tag));
     }
-    if (has_address(entry)) {
-        write_address(out, entry);
+    if (head.has(address_field)) {
+        code_address(io, entry);
     }
-    if (has_times(entry)) {
-        write_times(out, entry);
+    if (head.has(expiry_field)) {
+        code_times(io, entry);
     }
-    if (has_zones(entry)) {
-        write_zones(out, entry);
+    if (head.has(zones_field)) {
+        code_zones(io, entry);
     }
-    if (!entry.subject.empty()) {
-        write_short_text(out, entry.subject);
+    if (head.has(subject_field)) {
+        text(io, entry.subject);
     }
 }
 
-void read_fields(BitReader& in, Head head, Entry& entry) {
-    const unsigned fields = head.fields;
-    if ((fields & tag_field) != 0) {
-        entry.retry_tag = head.has_try_tag ? read_tag_end(in, in.bits(retry_tag_bits_min), entry.unseen)
-                                           : read_former_tag(in);
+// A usual span has a start, and is on no other clock. Any other is announced by a width of 0.
+void code_span(auto& io, auto& span, Stamp stamp) {
+    const auto steps = [&](auto count, unsigned order) { return number(io, count, {span_steps_max, order}); };
+    const auto start_of = [](Stamp end, Stamp width, Stamp step) {
+        return width == 0 ? std::nullopt : std::optional{end - (width - 1) * step};
+    };
+    const auto ticks_back = [&](Stamp time) { return stamp - std::min(time, stamp); };
+    const Stamp to_end = steps(ticks_back(span.end) / span_step, span_end_order);
+    const Stamp width = span.start ? (ticks_back(*span.start) + span_step - 1) / span_step - to_end + 1 : 0;
+    const Stamp usual_width = steps(span.on_clocks.empty() ? width : 0, span_width_order);
+    if (usual_width == 0) {
+        list(io, span.on_clocks, {clock_spans_max}, [&](auto& other) {
+            bits(io, other.clock, clock_name_bits);
+            set(io, other.end, unzigzag(steps(zigzag(other.end), clock_span_end_order)));
+            const Stamp ticks = steps(other.start ? other.end - *other.start + 1 : 0, span_width_order);
+            set(io, other.start, start_of(other.end, ticks, 1));
+        });
     }
-    if ((fields & address_field) != 0) {
-        read_address(in, entry);
+    const Stamp end = set(io, span.end, stamp - to_end * span_step);
+    set(io, span.start,
+        start_of(end, span.on_clocks.empty() ? usual_width : steps(width, span_width_order), span_step));
+}
+
+void code_topic(auto& io, auto& topic) {
+    const auto usual = std::ranges::find(usual_topics, topic) - usual_topics.begin();
+    if (const auto place = bits(io, static_cast<std::size_t>(usual), usual_topic_bits);
+        place < usual_topics.size()) {
+        set(io, topic, usual_topics.at(place));
+        return;
     }
-    if ((fields & expiry_field) != 0) {
-        read_times(in, entry);
+    std::string word = topic == message_topic ? "" : topic;
+    text(io, word);
+    set(io, topic, word.empty() ? std::string{message_topic} : word);
+}
+
+// One unit, by its id or by its name, and nothing else.
+bool has_brief_address(const Entry& entry) {
+    const bool is_by_id = !entry.by_name && entry.roster_number == 0;
+    return !entry.zone && entry.targets.size() == 1 && !entry.if_quiet_since && entry.quiet_zones.empty() &&
+           entry.subject.empty() && (is_by_id || entry.wording == Wording{});
+}
+
+void code_spanned_address(auto& io, auto& entry) {
+    if (flag(io, has_brief_address(entry))) {
+        code_one_target(io, entry);
+        if (flag(io, entry.by_name)) {
+            set(io, entry.wording, Wording{});
+            number(io, entry.roster_number);
+        }
+        return;
     }
-    if ((fields & zones_field) != 0) {
-        read_zones(in, entry);
+    code_address(io, entry);
+    if (flag(io, has_zones(entry))) {
+        code_zones(io, entry);
     }
-    if ((fields & subject_field) != 0) {
-        entry.subject = read_short_text(in);
+    if (entry.zone) {
+        if (const LogIndex shown_at = number(io, entry.zone->shown_at.value_or(0), {log_index_max});
+            shown_at > 0) {
+            set(io, entry.zone->shown_at, shown_at);
+        }
+    }
+    if (flag(io, !entry.subject.empty())) {
+        text(io, entry.subject);
+    }
+}
+
+std::optional<std::string> span_fault(const Entry& entry) {
+    if (!entry.span) {
+        const bool needs_span = entry.urgent || entry.giver || !entry.topic.empty();
+        return needs_span ? std::optional{"a topic, a giver or urgency needs a span"} : std::nullopt;
+    }
+    const auto is_within = [](Stamp limit) {
+        return [limit](const auto& span) {
+            const Stamp start = span.start.value_or(span.end);
+            return start <= span.end && start >= -limit && span.end <= limit;
+        };
+    };
+    if (!is_within(Stamp{1} << (packed_stamp_bits_max - 1))(*entry.span) ||
+        entry.span->on_clocks.size() > clock_spans_max ||
+        !std::ranges::all_of(entry.span->on_clocks, is_within(2 * clock_offset_max))) {
+        return "the span ends before it starts, or is out of range";
+    }
+    if (!entry.zone && entry.targets.empty()) {
+        return "only a command with targets has a span or a topic";
+    }
+    if (const std::optional<std::string> fault = short_text_fault(entry.topic)) {
+        return "the topic " + *fault;
+    }
+    if (!entry.passed_by.empty() || !entry.overtaken.empty() || (entry.zone && !entry.zone->except.empty()) ||
+        (entry.retry_tag && try_tag_of(entry).value_or(TryTag{.is_remainder = true}).is_remainder)) {
+        return "a command with a span has fields of an earlier release";
+    }
+    return std::nullopt;
+}
+
+void code_spanned_fields(auto& io, Head head, auto& entry) {
+    flag(io, entry.urgent);
+    code_topic(io, entry.topic);
+    code_span(io, value(io, entry.span), entry.stamp);
+    maybe(io, entry.giver, [&](auto& giver) {
+        flag(io, giver.is_token);
+        bits(io, giver.name, giver_name_bits);
+        bits(io, giver.count, giver_count_bits);
+    });
+    if (flag(io, try_tag_of(entry).has_value())) {
+        code_try_tag(io, entry);
+    }
+    code_spanned_address(io, entry);
+    if (head.has(expiry_field)) {
+        code_times(io, entry);
+    }
+}
+
+void code_body(auto& io, Head head, auto& entry) {
+    if (head.has_span()) {
+        code_spanned_fields(io, head, entry);
+    } else {
+        head.is_brief ? code_brief_fields(io, head, entry) : code_fields(io, head, entry);
     }
 }
 
@@ -359,6 +445,9 @@ std::optional<std::string> command_body_fault(const Entry& entry) {
         return "a target is a node's id, from 1 to 65535";
     }
     if (std::optional<std::string> fault = address_fault(entry)) {
+        return fault;
+    }
+    if (std::optional<std::string> fault = span_fault(entry)) {
         return fault;
     }
     if (entry.if_quiet_since > log_index_max) {
@@ -390,7 +479,7 @@ Draft seal(const Entry& entry) {
     Head head = head_of(entry);
     head.is_compressed = !entry.compressed.empty();
     const MessageKind kind = write_head(out, head);
-    head.is_brief ? write_brief_fields(out, entry) : write_fields(out, entry);
+    code_body(out, head, entry);
     out.raw(payload_on_air(entry));
     out.raw(entry.proof.bytes);
     return {kind, std::move(out).take()};
@@ -406,10 +495,10 @@ Entry open_entry(LogIndex index, const StoredEntry& stored) {
     Entry entry = empty;
     BitReader in{stored.body};
     const Head head = read_head(in, stored.kind);
-    head.is_brief ? read_brief_fields(in, head.fields, entry) : read_fields(in, head, entry);
+    code_body(in, head, entry);
     const ByteView rest = in.rest();
     const std::size_t proof_length = proof_bytes(head.proof(), entry.targets.size());
-    if (!in.ok() || rest.size() <= proof_length) {
+    if (!in.ok() || rest.size() <= proof_length || span_fault(entry)) {
         // No console seals such a body. Were one ordered, every node would hand over the same empty entry.
         return empty;
     }
@@ -429,7 +518,8 @@ ProofKind proof_kind_of(const StoredEntry& stored) {
 
 bool has_tag_or_address(const StoredEntry& stored) {
     BitReader in{stored.body};
-    return (read_head(in, stored.kind).fields & (tag_field | address_field)) != 0;
+    const Head head = read_head(in, stored.kind);
+    return head.has_span() || (head.fields & (tag_field | address_field)) != 0;
 }
 
 }  // namespace emberline

@@ -27,7 +27,8 @@ inline constexpr std::size_t compressed_head_bytes_max = 2;
 // Why this cannot be a command, in words; nothing if it can.
 [[nodiscard]] std::optional<std::string> command_body_fault(const Entry& entry);
 // The shortest body that holds the entry, which must have no command_body_fault(). An entry has just one, so
-// an exported log can be hashed again.
+// an exported log can be hashed again. A span is counted back from the entry's stamp: it is rounded outwards,
+// and cut off there.
 [[nodiscard]] Draft seal(const Entry& entry);
 [[nodiscard]] Entry open_entry(LogIndex index, const StoredEntry& stored);
 // Both are far cheaper than open_entry().

@@ -28,8 +28,8 @@ Conditions::Conditions(EntryStore& entry_store, WriteQueue& writes, Repeats& rep
                        std::map<NameKey, LogIndex> last_named)
     : entry_store_(entry_store), writes_(writes), repeats_(repeats), last_named_(std::move(last_named)) {}
 
-bool Conditions::judge_next(LogIndex index, StoredEntry& stored) {
-    const Entry entry = open_entry(index, stored);
+bool Conditions::judge_next(const Entry& entry, StoredEntry& stored) {
+    const LogIndex index = entry.index;
     std::optional<Verdict> verdict;
     if (const std::optional<LogIndex> since = entry.if_quiet_since) {
         LogIndex newest = 0;

@@ -16,7 +16,7 @@ public:
 
     // Takes each entry that has a tag or an address, in order, and gives it its links and any verdict. False
     // if it needs another call, after the next write or refill.
-    [[nodiscard]] bool judge_next(LogIndex index, StoredEntry& stored);
+    [[nodiscard]] bool judge_next(const Entry& entry, StoredEntry& stored);
     // For an entry that lost its verdict to damage. Its condition may span the whole log, so each call reads
     // only a little of that, and gives false until all is read. It waits at a gap.
     [[nodiscard]] bool judge_again(LogIndex index, StoredEntry& stored);

@@ -8,6 +8,7 @@
 
 #include "core/base/types.h"
 #include "core/port/mesh_keys.h"
+#include "core/service/command/giving.h"
 #include "core/time/freshness.h"
 
 namespace emberline {
@@ -21,9 +22,10 @@ enum class Verdict : std::uint8_t {
     order,       // it is for the mesh itself, and no application; likewise
     unproven,    // it would apply, but has no proof that this node can check; likewise
     repeat,      // an earlier entry is the same command: nobody may act on it
+    superseded,  // at the one unit that its reader has asked about, which may not act on it
 };
-inline constexpr std::array<std::string_view, 7> verdict_names{"applies", "overridden", "unknown", "forged",
-                                                               "order",   "unproven",   "repeat"};
+inline constexpr std::array<std::string_view, 8> verdict_names{
+    "applies", "overridden", "unknown", "forged", "order", "unproven", "repeat", "superseded"};
 
 // How a command shows that its console gave it.
 enum class ProofKind : std::uint8_t {
@@ -41,7 +43,7 @@ struct Proof {
 };
 
 inline constexpr std::size_t targets_max = 256;  // each takes two bytes, and sends a receipt
-// More take a longer form, and space their receipts as a zone's members do.
+// More take a longer form, and answer in waves as a zone's members do.
 inline constexpr std::size_t few_targets_max = 8;
 inline constexpr std::size_t zone_exceptions_max = 8;
 inline constexpr std::uint8_t waited_unknown = 255;
@@ -55,8 +57,10 @@ using NameCode = std::uint16_t;
 // Each unit knows its own zones, so the members do not travel.
 struct ZoneAddress {
     std::string name;
-    std::uint16_t size = 0;      // by its sender's roster; the members space their receipts by it
-    std::vector<NodeId> except;  // members that an urgent command took away
+    std::uint16_t size = 0;      // by its sender's roster; the members time their receipts by it
+    std::vector<NodeId> except;  // members that an urgent command took away, before disk format 6
+    // Its sender was shown the members at this index, and means no others. It needs a span.
+    std::optional<LogIndex> shown_at;
     bool operator==(const ZoneAddress&) const = default;
 };
 
@@ -80,14 +84,14 @@ struct Entry {
     std::string subject;  // what it is about, such as "sector-3"; empty for nothing
     std::optional<LogIndex> if_quiet_since;
     std::vector<NameCode> quiet_zones;  // its targets' zones, which a condition on them also covers
-    std::vector<NameCode> passed_by;    // the zones of later, urgent commands that went before it
+    std::vector<NameCode> passed_by;    // this and `overtaken` are only for former_verdicts.h
     // The last change of the roster that its console knew. It travels only if a name or `passed_by` depends
     // on it.
     AdminNumber roster_number = 0;
     bool by_name = false;  // its client gave a target's name, or a list with a zone
     std::optional<Wording>
         wording;  // with `by_name`. Release 3.0.0 sent none, and its rules still judge those
-    std::vector<RetryTag> overtaken;  // of the commands that this urgent one took targets from
+    std::vector<RetryTag> overtaken;
     // Seconds at its console before it was stamped, or waited_unknown. A broadcast leaves out a wait that
     // its stamp's usual lead covers.
     std::uint8_t waited_s = 0;
@@ -103,16 +107,40 @@ struct Entry {
     Proof proof;
     // If there is any, it travels in the payload's place. The payload is empty if it does not unpack.
     Bytes compressed;
-    // The hash covers every field but these four.
+    // Only a command with targets or a zone has a span, and the other three need one. Earlier releases gave
+    // none.
+    std::optional<Span> span;
+    std::optional<Giver> giver;
+    std::string topic;
+    bool urgent = false;
+    // The hash covers every field above, and none below.
     Verdict verdict = Verdict::applies;
     std::optional<LogIndex> repeat_of;
     bool authenticated = false;  // this node has checked the proof, and it holds
     bool awaits_proof = false;   // its MAC was for this unit's predecessor, and its console may yet sign
+    // The units where it does not stand, and the entries that stood in its way. Both rise. `targets` stays
+    // whole.
+    std::vector<NodeId> superseded_at;
+    std::vector<LogIndex> superseded_by;
+    bool may_be_superseded = false;  // at other units too: this node lacks the history to tell
     bool operator==(const Entry&) const = default;
 };
 
 [[nodiscard]] inline const Bytes& payload_on_air(const Entry& entry) {
     return entry.compressed.empty() ? entry.payload : entry.compressed;
+}
+
+[[nodiscard]] inline bool is_left_out(const Entry& entry, NodeId unit) {
+    return entry.zone && std::ranges::count(entry.zone->except, unit) > 0;
+}
+
+// A command to a zone is for the units that are its members at both of these indexes.
+[[nodiscard]] inline std::array<LogIndex, 2> indexes_of_membership(const Entry& entry) {
+    return {entry.index, std::min(entry.index, entry.zone.value().shown_at.value_or(entry.index))};
+}
+
+[[nodiscard]] inline bool is_superseded_at(const Entry& entry, NodeId unit) {
+    return std::ranges::binary_search(entry.superseded_at, unit);
 }
 
 // Of one of its targets: its sender did not give that unit's name or id.

@@ -3,6 +3,7 @@
 #include "core/service/admin/admin_record.h"
 #include "core/service/command/command_body.h"
 #include "core/service/command/command_pack.h"
+#include "core/service/command/standing.h"
 
 namespace emberline {
 
@@ -31,7 +32,8 @@ Log::Log(LogRecords records, const LogReader& reader, WriteQueue& writes, EntryL
                    return index < first_index() ? entry_store().peek(index) : entry_store().read(index);
                },
                {records.notes, writes}),
-      conditions_(entry_store(), writes, repeats_, std::move(records.last_named)) {
+      conditions_(entry_store(), writes, repeats_, std::move(records.last_named)),
+      standing_keys_(records.notes, writes, standing_page_prefix) {
     entry_store().set_dictionary(records.dictionary);
 }
 
@@ -49,8 +51,32 @@ Log::Framing Log::framing_of(const StoredEntry& entry) const {
 }
 
 bool Log::judge(LogIndex index, StoredEntry& entry) {
-    const bool may_name_anything = has_tag_or_address(entry) || may_hold_admin_record(entry.body);
-    return !may_name_anything || conditions_.judge_next(index, entry);
+    if (!has_tag_or_address(entry) && !may_hold_admin_record(entry.body)) {
+        return true;
+    }
+    const Entry opened = open_entry(index, entry);
+    if (!conditions_.judge_next(opened, entry)) {
+        return false;
+    }
+    file(opened, entry);
+    return true;
+}
+
+void Log::file(const Entry& entry, const StoredEntry& stored) {
+    for (const StandingKey key : stored.repeat_of ? std::vector<StandingKey>{} : standing_keys_of(entry)) {
+        standing_keys_.add(key, entry.index);
+    }
+}
+
+LogIndex Log::unfiled_through() const {
+    return std::max(state().base.index, standing_keys_.dropped_through());
+}
+
+LogIndex Log::last_filed_before(LogIndex index, std::uint64_t key) const {
+    if (index - 1 > state().judged.index) {
+        return index - 1;
+    }
+    return std::max(standing_keys_.last_before(key, index), std::min(unfiled_through(), index - 1));
 }
 
 std::optional<Entry> Log::entry(LogIndex index) {

@@ -20,6 +20,12 @@ public:
     [[nodiscard]] bool has_named_a_zone() const { return conditions_.has_named_a_zone(); }
     [[nodiscard]] std::vector<NameKey> zones_named() const { return conditions_.zones_named(); }
     [[nodiscard]] Repeats& repeats() { return repeats_; }
+    // Under its keys of standing.h. It does that itself for each entry that joins the prefix.
+    void file(const Entry& entry, const StoredEntry& stored);
+    // The last entry before `index` that has that key, or may have it. 0 if there is none.
+    [[nodiscard]] LogIndex last_filed_before(LogIndex index, std::uint64_t key) const;
+    // The keys of the entries up to this one are not known.
+    [[nodiscard]] LogIndex unfiled_through() const;
 
 private:
     [[nodiscard]] std::vector<Draft> split(const Message& message) const override;
@@ -29,6 +35,7 @@ private:
 
     Repeats repeats_;
     Conditions conditions_;
+    TryIndex standing_keys_;
 };
 
 }  // namespace emberline

@@ -4,8 +4,6 @@
 
 #include "core/replica/log/log_records.h"
 #include "core/replica/log/stored_entry.h"
-#include "core/service/command/countermand.h"
-#include "core/service/command/key_date.h"
 #include "core/service/command/try_index.h"
 #include "core/service/command/try_tag.h"
 #include "core/service/proof/proof_check.h"
@@ -17,7 +15,7 @@ struct EarlierTry {
     enum class Kind : std::uint8_t {
         none,
         logged,     // at `index`
-        cancelled,  // an urgent entry has named it
+        cancelled,  // an urgent entry of an earlier release has named it
         unknown,    // this node has given up entries, or cannot check a proof
         not_yet,    // an entry that decides it is being refilled
     };
@@ -50,32 +48,21 @@ public:
     [[nodiscard]] bool judge(const Entry& entry, StoredEntry& stored) const;
     // Of an entry that is in no log yet. It is `none` only if the whole log, to its tip, has no other try.
     [[nodiscard]] EarlierTry before_sending(Entry entry) const;
-    // The first judged entry that may say that an urgent command has passed this one.
-    [[nodiscard]] std::optional<LogIndex> passed_at(const Entry& entry) const;
-    // The judged ones that cancel a command by that mark.
-    [[nodiscard]] std::vector<Entry> countermands_of(TryMark mark) const;
-    // The judged urgent entries whose keys have a later date.
-    [[nodiscard]] std::vector<Entry> urgent_since(KeyDate date) const;
     [[nodiscard]] TryIndex& index() { return index_; }
 
-private:
+    // The steps of that, which former_verdicts.cpp takes too.
     using Weigher = std::function<EarlierTry::Kind(const Entry&)>;
-
-    [[nodiscard]] EarlierTry earlier_try(const Entry& entry) const;
-    [[nodiscard]] bool covers_base(const Entry& entry) const;
-    [[nodiscard]] EarlierTry first_of(const Entry& entry, const TryTag& tag) const;
-    [[nodiscard]] EarlierTry::Kind cancellation_of(const Entry& entry, const TryTag& tag) const;
-    // `cancelled` if the log has a later urgent command that it yields to.
-    [[nodiscard]] EarlierTry::Kind yielding_of(const Entry& entry, Yields when) const;
-    // `cancelled` if it would follow, at some unit, an urgent command that passed it.
-    [[nodiscard]] EarlierTry::Kind passing_of(const Entry& entry) const;
-    // Weighs the countermands that have the mark, themselves or in a list.
-    [[nodiscard]] EarlierTry::Kind search_urgent(TryMark mark, LogIndex end, const Weigher& weigh,
-                                                 int depth = 0) const;
     // The first candidate of which `weigh` says anything but `none`.
     [[nodiscard]] EarlierTry search(TryMark mark, LogIndex end, const Weigher& weigh) const;
     // `kind`, unless that entry is forged or may be.
     [[nodiscard]] EarlierTry::Kind if_sound(const Entry& entry, EarlierTry::Kind kind) const;
+    [[nodiscard]] bool may_be_repeat(
+        const Entry& entry) const;  // its first try may be among the entries given up
+
+private:
+    [[nodiscard]] EarlierTry earlier_try(const Entry& entry) const;
+    [[nodiscard]] bool has_no_skipped_try(const Entry& entry) const;
+    [[nodiscard]] EarlierTry first_of(const Entry& entry, const TryTag& tag) const;
 
     const LogState& log_;
     Reader read_;
@@ -84,11 +71,5 @@ private:
     TargetJudge share_a_target_ = [](const Entry&, const Entry&) { return false; };
     TryIndex index_;
 };
-
-// By this part of their tags, the index has the entries of release 2.0.0 and before.
-constexpr std::uint64_t stem_of(RetryTag former) {
-    constexpr unsigned suffix_bits = 6;
-    return former >> suffix_bits;
-}
 
 }  // namespace emberline

@@ -7,6 +7,7 @@
 namespace emberline {
 
 inline constexpr std::string_view try_page_prefix = "log/tries/";
+inline constexpr std::string_view standing_page_prefix = "log/standing/";
 // A key holds for so many entries: 72 hours of the mesh's peak load.
 inline constexpr LogIndex tries_last_entries = 8'000'000;
 
@@ -19,8 +20,10 @@ public:
     void add(std::uint64_t hash, LogIndex index);
     // Rising, and among the `tries_last_entries` before `end`.
     [[nodiscard]] std::vector<LogIndex> find(std::uint64_t hash, LogIndex end) const;
-    // The low half of each number that was added with this hash.
-    [[nodiscard]] std::vector<std::uint32_t> words_of(std::uint64_t hash) const;
+    // The last of all before `end`, or 0.
+    [[nodiscard]] LogIndex last_before(std::uint64_t hash, LogIndex end) const;
+    // It may have dropped keys of the entries up to this one, for room.
+    [[nodiscard]] LogIndex dropped_through() const;
 
 private:
     using Key = std::uint64_t;  // the low halves of a hash and an index
@@ -29,9 +32,10 @@ private:
     struct Volume {
         std::uint64_t number = 0;
         std::vector<Key> keys;  // rising
+        LogIndex first = 0;     // the index in the first that was added
     };
 
-    Volume& volume_of(std::uint64_t page);
+    Volume& volume_for(std::uint64_t page, Key key);
     [[nodiscard]] std::string record_of(std::uint64_t page) const;
 
     WriteQueue& writes_;

@@ -2,12 +2,7 @@
 
 #include <xxhash.h>
 
-#include <utility>
-
 #include "core/base/bits.h"
-#include "core/service/admin/admin_record.h"
-#include "core/service/command/address.h"
-#include "core/service/proof/crypto.h"
 
 // These numbers are in saved logs and exports, so they must never change.
 namespace emberline {
@@ -22,17 +17,6 @@ constexpr RetryTag judged_flag = short_flag << 4U;
 
 constexpr Stamp unseen_step = 8;
 constexpr Stamp usual_unseen_steps = 140;  // ten seconds
-
-constexpr std::size_t list_marks_max = 175;  // they fit a command
-
-Bytes write_list(std::span<const TryMark> marks) {
-    BitWriter out;
-    out.number(marks.size());
-    for (const TryMark mark : marks) {
-        out.bits(mark, retry_tag_bits_max);
-    }
-    return mark_key_list(out.bytes());
-}
 
 }  // namespace
 
@@ -77,42 +61,6 @@ bool have_same_hash(const TryTag& one, const TryTag& other) {
 
 TryMark mark_of(const TryTag& tag, ByteView payload) {
     return lowest_bits(XXH3_64bits_withSeed(payload.data(), payload.size(), tag.hash), retry_tag_bits_max);
-}
-
-TryMark passing_mark(TryMark mark) {
-    return lowest_bits(~mark, retry_tag_bits_max);
-}
-
-std::size_t room_for_marks(const Entry& entry) {
-    const std::size_t beside_zones = (passed_by_max - entry.passed_by.size()) * overtaken_max / passed_by_max;
-    return beside_zones - entry.overtaken.size();
-}
-
-CancelledMarks spread_marks(const std::set<TryMark>& marks, std::size_t room) {
-    CancelledMarks spread{{marks.begin(), marks.end()}};
-    while (spread.in_entry.size() > room) {
-        const std::vector<TryMark> listed = std::exchange(spread.in_entry, {});
-        for (std::size_t first = 0; first < listed.size(); first += list_marks_max) {
-            spread.lists.push_back(write_list(
-                std::span{listed}.subspan(first, std::min(list_marks_max, listed.size() - first))));
-            spread.in_entry.push_back(name_of_list(spread.lists.back()));
-        }
-    }
-    return spread;
-}
-
-std::vector<TryMark> marks_in_list(ByteView payload) {
-    BitReader in{key_list_in(payload)};
-    std::vector<TryMark> marks(static_cast<std::size_t>(in.number_up_to(list_marks_max)));
-    std::ranges::generate(marks, [&] { return in.bits(retry_tag_bits_max); });
-    return in.ok() && in.bits_left() < 8 ? marks : std::vector<TryMark>{};
-}
-
-// Only the urgent entry's signature is checked, so nobody must find another list of that name.
-TryMark name_of_list(ByteView payload) {
-    constexpr std::array<std::uint8_t, 4> purpose{'l', 'i', 's', 't'};
-    const auto digest = hmac_sha256(purpose, payload);
-    return BitReader{digest}.bits(retry_tag_bits_max);
 }
 
 }  // namespace emberline

@@ -1,8 +1,6 @@
 // What an entry carries so that every node can tell a retry from a new command.
 #pragma once
 
-#include <set>
-
 #include "core/service/command/entry.h"
 
 namespace emberline {
@@ -16,7 +14,7 @@ struct TryTag {
     std::uint64_t hash = 0;      // of the key, and the command as its client gave it
     bool is_short = false;       // only the hash's low bits travel, since the rest would take another frame
     bool is_checked = false;     // its console had read its whole log, and found no earlier try
-    bool is_remainder = false;   // an urgent command has taken some of its targets
+    bool is_remainder = false;   // before disk format 6: an urgent command took some of its targets
     bool demands_proof = false;  // so an unsigned entry is no try of it
     bool operator==(const TryTag&) const = default;
 };
@@ -38,21 +36,5 @@ inline constexpr std::uint32_t unseen_max = (1U << 20U) - 1;  // 20 hours or mor
 // Stands for a tag and its payload together, so that a short tag can clash only among equal payloads.
 using TryMark = std::uint64_t;
 [[nodiscard]] TryMark mark_of(const TryTag& tag, ByteView payload);
-// An urgent entry cancels a command by its mark. By this one it names a command that it has only passed, and
-// that a change of the roster could still bring to one of its targets.
-[[nodiscard]] TryMark passing_mark(TryMark mark);
-
-// How an urgent entry names the commands that it cancels. Where their marks do not fit it, they go before it
-// in lists, and it has the lists' names in their place.
-struct CancelledMarks {
-    std::vector<TryMark> in_entry;
-    std::vector<Bytes> lists;  // as payloads
-};
-[[nodiscard]] CancelledMarks spread_marks(const std::set<TryMark>& marks, std::size_t room);
-// How many more fit it.
-[[nodiscard]] std::size_t room_for_marks(const Entry& entry);
-// Empty if the payload is no list.
-[[nodiscard]] std::vector<TryMark> marks_in_list(ByteView payload);
-[[nodiscard]] TryMark name_of_list(ByteView payload);
 
 }  // namespace emberline

@@ -5,7 +5,7 @@
 #include <map>
 #include <string>
 
-#include "core/service/command/key_date.h"
+#include "core/service/command/entry.h"
 
 namespace emberline {
 
@@ -27,11 +27,6 @@ inline constexpr std::size_t commands_known_max =
 // A client may have read its condition's index at a node that is a crossing or two ahead of this console.
 inline constexpr std::chrono::seconds condition_patience{5};
 
-// The tickets that an urgent command lists as overtaken. The rest name it all the same.
-inline constexpr std::size_t overtaken_named_max = 64;
-
-inline constexpr std::size_t passed_marks_max = 256;  // they fit a request's head
-
 struct Submission {
     Bytes payload;
     std::string retry_key;                            // empty for none; only its tag goes on air
@@ -48,63 +43,38 @@ struct Submission {
     std::vector<NameCode> quiet_zones;  // the console fills these in
     bool by_name = false;               // its client gave a target's name
     AdminNumber roster_number = 0;      // of the last change to the roster that the console knew then
-    bool keeps_roster_number =
-        false;                      // its host has looked its names up under that one, maybe before a change
-    Duration waited{};              // on its way here, at most; its expiry and its age count that too
-    bool has_unknown_wait = false;  // it may have been on its way for any time, which only its age counts
-    std::uint64_t names_typed =
-        0;                      // a hash of the units' names, which may mean others by the time of a retry
-    std::string address_fault;  // why its targets are not known; only a retry gets past that
-    // As former_name() spells what was typed, if that differs. An earlier try's tag may have hashed these.
-    std::string former_zone;
-    std::string former_subject;
+    bool keeps_roster_number = false;   // its names were looked up under that one, maybe before a change
+    bool is_passed = false;             // on by another console, whose roster_number it keeps
+    // It was given between so long before it came here, in real time. Expiry and age count from the first.
+    Duration waited{};
+    Duration least_wait{};
+    bool has_no_start = false;      // it may have been given at any earlier time
+    bool has_unknown_wait = false;  // likewise, but only for its age
+    std::optional<Giver> giver;
+    std::string topic;
+    std::uint64_t names_typed = 0;  // a hash of the units' names, which may mean others by a retry
+    std::string address_fault;      // why its targets are not known; only a retry gets past that
+    std::string former_subject;     // as former_name() spells it, if that differs. Its tag hashes this
     // Of the entry that its condition names, as its client read it. It is dropped once the log bears it out.
     std::optional<LogHash> quiet_hash;
     // Only if its client named several zones, or zones and units, whose members are the targets: those units.
     std::optional<std::vector<NodeId>> named_units;
     std::vector<std::string> listed_zones;  // those zones, rising; release 3.0.0 did not save them
     std::vector<NodeId> numbered_units;     // with `by_name`: the units that it gave only by id
-    // Only if another console has passed it on: the marks of what it overtook there. Of that console's
-    // commands it overtakes only those here. It keeps that console's roster_number.
-    std::optional<std::vector<RetryTag>> passed_marks;
-    Duration lay_unread{};     // the part of `waited` that its host has measured itself
-    Duration doubtful_wait{};  // it may have waited this much longer: its age counts that, and its place not
-    std::optional<Duration> given_within;  // for its place among the others, if `waited` says nothing of that
-    // By the roster's kinds, as its host reads its words: the targets that it is for, and the members of its
-    // zones that it is not for. Both rise.
-    std::vector<NodeId> addressees;
-    std::vector<NodeId> bystanders;
-    bool ends_protection = false;  // by its words too: "open" or "stop", which a doubt may cost its turn
-    Moves moves = Moves::unknown;
-    bool may_move_both = false;  // as "sound, then close" does, and "sound, the fire is close" does not
-    std::optional<KeyDate> key_date;
-    std::optional<Duration> arrived;  // on its host's own clock, which orders requests more exactly
-    Duration claimed_wait{};  // if it was passed on: the part of `waited` that no console has measured
+    std::optional<LogIndex> zone_shown_at;  // as ZoneAddress::shown_at
 };
-
-// As "close" and "sound" do.
-inline bool begins_protection(const Submission& submission) {
-    return submission.moves != Moves::unknown && !submission.ends_protection;
-}
-
-// The part of a doubtful wait that can expire it. Doubt alone must not cost a "close".
-inline Duration expiring_doubt(const Submission& submission) {
-    return begins_protection(submission) && submission.moves == Moves::gates ? Duration{}
-                                                                             : submission.doubtful_wait;
-}
 
 enum class CommandState : std::uint8_t {
-    saving,     // not yet on the console's disk
-    queued,     // on the console's disk only
-    pending,    // stamped
-    accepted,   // on a majority of voters, and in the order for good
-    expired,    // this try is never sent
-    cancelled,  // likewise: an urgent command for its target overtook it
-    in_doubt,   // this console will not send it, and cannot tell whether the log has it
-    unsent,     // it will not send it, and the log lacks it; only another copy of this console might
+    saving,    // not yet on the console's disk
+    queued,    // on the console's disk only
+    pending,   // stamped
+    accepted,  // on a majority of voters, and in the order for good
+    expired,   // this try is never sent
+    in_doubt,  // this console will not send it, and cannot tell whether the log has it
+    unsent,    // it will not send it, and the log lacks it; only another copy of this console might
 };
-inline constexpr std::array<std::string_view, 8> command_state_names{
-    "saving", "queued", "pending", "accepted", "expired", "cancelled", "in_doubt", "unsent"};
+inline constexpr std::array<std::string_view, 7> command_state_names{
+    "saving", "queued", "pending", "accepted", "expired", "in_doubt", "unsent"};
 
 constexpr bool is_settled(CommandState state) {
     return state >= CommandState::accepted;
@@ -115,7 +85,7 @@ enum class ReceiptState : std::uint8_t {
     delivered,
     done,
     failed,
-    cancelled,  // an urgent command for this target overtook it, so it goes to the others only
+    cancelled,  // it is superseded at this target
     disputed,   // one unit reported it done, and another runs under the same id
 };
 inline constexpr std::array<std::string_view, 6> receipt_state_names{"unknown", "delivered", "done",
@@ -133,32 +103,29 @@ struct Receipt {
 // In receipts of disk format 3: an urgent command to the target's zone had passed the entry.
 inline constexpr std::string_view passed_reason = "overridden by an urgent command";
 
-// So that a zone's receipts do not all meet at its console, they are spread over this long for each member.
-inline constexpr std::chrono::milliseconds zone_receipt_gap{100};
-
 // All that is known of a command's fate. One is issued whenever any of it changes, so "accepted" may repeat.
 struct CommandUpdate {
     Ticket ticket = 0;
     CommandState state = CommandState::saving;
-    std::optional<Stamp> stamp;          // its entry's, which commands packed with it share
-    std::optional<LogIndex> index;       // once this console's log has it
-    std::optional<Verdict> verdict;      // of its condition, if it has one, once this console has judged it
-    std::optional<ProofKind> proof;      // that it was last stamped with
-    std::optional<Ticket> cancelled_by;  // the urgent command that overtook it, at any target
-    std::vector<Receipt> receipts;       // one for each target
-    std::vector<Ticket> overtook;        // if it is urgent
+    std::optional<Stamp> stamp;      // its entry's, which commands packed with it share
+    std::optional<LogIndex> index;   // once this console's log has it
+    std::optional<Verdict> verdict;  // of its condition, if it has one, once this console has judged it
+    std::optional<ProofKind> proof;  // that it was last stamped with
+    std::vector<Receipt> receipts;   // one for each target
     std::map<NodeId, std::string> reasons;  // of the targets that failed and gave one
     bool is_conditional = false;
-    bool is_repeat = false;  // the log has another try, and the above are that one's; or it has cancelled one
+    bool is_repeat = false;      // the log has another try, and the above are that one's
     bool may_be_repeat = false;  // the log before its entry has a gap
-    bool is_partial = false;     // an urgent command took targets of its entry that this console cannot name
+    // These come with its index. The receipts of the targets where it is superseded are `cancelled`.
+    std::vector<LogIndex> superseded_by;
+    bool may_be_superseded = false;  // this console lacks the entries to tell
     bool operator==(const CommandUpdate&) const = default;
 };
 
 // Never true without a receipt. An application can report "done" of an entry that it should have ignored.
 inline bool is_confirmed(const CommandUpdate& progress) {
     const bool applies = progress.verdict ? progress.verdict == Verdict::applies : !progress.is_conditional;
-    return applies && !progress.is_partial && !progress.receipts.empty() &&
+    return applies && !progress.receipts.empty() &&
            std::ranges::all_of(progress.receipts, [](const Receipt& receipt) {
                return receipt.state == ReceiptState::done || receipt.stands_by;
            });
@@ -167,10 +134,10 @@ inline bool is_confirmed(const CommandUpdate& progress) {
 struct CommandReport {
     Submission submission;
     CommandUpdate progress;
-    bool held = false;                 // an urgent command cancels it, unless that proves to be a retry
     bool awaits_index = false;         // it is queued until its log has the condition's entry
     std::optional<Instant> submitted;  // nothing if that was in an earlier boot
     bool is_inherited = false;  // from the mesh that this one succeeds, so no target can check its proof
+    std::optional<LogIndex> other_try;  // this one has ended unsent, but the log has the command there
 };
 
 enum class Refusal : std::uint8_t {

@@ -4,7 +4,6 @@
 
 #include "core/replica/log/stored_entry.h"
 #include "core/service/console/command_queue.h"
-#include "core/service/console/endings.h"
 
 namespace emberline {
 
@@ -28,22 +27,23 @@ public:
 
     // An entry under this console's id.
     void on_own_entry(LogIndex index, const StoredEntry& stored);
-    // One that this disk did not stamp, as it joins the log's prefix. Its verdict may come much later.
-    void on_unbooked_entry(LogIndex index, const StoredEntry& stored);
     // Whether a command has got the index of another try since the last call. Its receipts must be asked for.
     [[nodiscard]] bool take_found_tries() { return std::exchange(has_found_tries_, false); }
+    // Once a gap has closed, it may know where a command is superseded.
+    void on_log_changed();
     void on_timer(Instant now) { queue_.on_timer(now); }
     [[nodiscard]] std::optional<Instant> next_deadline() const { return queue_.next_deadline(); }
 
 private:
     [[nodiscard]] bool has_other_condition(const Submission& retry, const EarlierTry& earlier) const;
     [[nodiscard]] std::optional<SubmitResult> answer_retry(Instant now, const Submission& submission);
-    [[nodiscard]] std::optional<SubmitResult> recall_ending(Instant now, const Submission& retry);
     [[nodiscard]] std::optional<SubmitResult> check(const Submission& submission) const;
     [[nodiscard]] BookedCommand* command_stamped(const Entry& entry) const;
     void note_unbooked(const Entry& entry);
     // Another try of it is at that index. False while that entry is being refilled.
     bool place(BookedCommand& command, LogIndex index);
+    [[nodiscard]] Entry judged(LogIndex index, const StoredEntry& stored) const;
+    [[nodiscard]] bool is_only_try(const BookedCommand& command, const Entry& entry) const;
     void note_entry(BookedCommand& command, const Entry& entry, std::optional<Verdict> verdict, bool is_news);
     [[nodiscard]] CommandReport report_of(const BookedCommand& command) const;
 
@@ -51,7 +51,7 @@ private:
     Deduplicator tries_;
     bool can_sign_;
     bool has_found_tries_ = false;
-    Endings endings_;
+    bool had_gaps_ = true;
     CommandBook book_;
     CommandQueue queue_;
 };

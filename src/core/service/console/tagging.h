@@ -27,8 +27,6 @@ namespace emberline {
 [[nodiscard]] bool is_same_command(const Submission& first, const Submission& retry);
 // They would, but for the indexes of their conditions.
 [[nodiscard]] bool has_condition_read_anew(const Submission& first, const Submission& retry);
-// Hashes, of which two keyed submissions share one if they have one key and are the same command.
-[[nodiscard]] std::vector<std::uint64_t> hashes_of(const Submission& submission);
 // Whether the submission could have become this entry, whatever its tag.
 [[nodiscard]] bool has_content_of(const Submission& submission, const Entry& entry);
 

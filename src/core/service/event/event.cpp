@@ -29,6 +29,10 @@ Bytes signed_text(ByteView list) {
 
 }  // namespace
 
+std::optional<LogIndex> index_if_any(LogIndex index) {
+    return index > 0 ? std::optional{std::min(index, log_index_max)} : std::nullopt;
+}
+
 void require_event_text(std::string_view text) {
     if (const auto fault = text.empty() ? "is empty" : short_text_fault(text)) {
         throw InputError("the event's text " + *fault);
@@ -44,10 +48,10 @@ void write_event(BitWriter& out, const UnitEvent& event) {
 
 void write_listed_event(BitWriter& out, const UnitEvent& event, const UnitEvent* previous) {
     write_event(out, event);
-    const bool differs = previous == nullptr || previous->heard_before != event.heard_before;
+    const bool differs = previous == nullptr || previous->raised_before != event.raised_before;
     out.flag(differs);
     if (differs) {
-        out.number(event.heard_before.value_or(0));
+        out.number(event.raised_before.value_or(0));
     }
 }
 
@@ -61,8 +65,8 @@ UnitEvent read_event(BitReader& in) {
     return event;
 }
 
-TargetReceipt seal_event(const PairKey& key, const UnitEvent& event, LogIndex tip) {
-    TargetReceipt sealed{.index = tip,
+TargetReceipt seal_event(const PairKey& key, const UnitEvent& event) {
+    TargetReceipt sealed{.index = event.raised_before.value_or(0),
                          .place = static_cast<std::uint16_t>(event.unit),
                          .word = TargetReceipt::Word::event,
                          .state = {.rest = event.text, .delay = steps_of(event.age)},
@@ -76,7 +80,8 @@ std::optional<UnitEvent> open_event(const PairKey& key, const TargetReceipt& sea
         sealed.mac != mac_of(key, LogHash{}, sealed)) {
         return std::nullopt;
     }
-    return UnitEvent{NodeId{sealed.place}, sealed.event, sealed.state.rest, sealed.state.delay * age_step};
+    return UnitEvent{NodeId{sealed.place}, sealed.event, sealed.state.rest, sealed.state.delay * age_step,
+                     index_if_any(sealed.index)};
 }
 
 Bytes write_appeal(std::span<const TargetReceipt> sealed) {
@@ -84,7 +89,7 @@ Bytes write_appeal(std::span<const TargetReceipt> sealed) {
     out.number(sealed.size());
     for (const TargetReceipt& event : sealed) {
         out.number(event.index);
-        write_statement(out, event);
+        code_statement(out, event);
         out.bits(static_cast<std::uint64_t>(event.mac), receipt_mac_bits);
     }
     return std::move(out).take();
@@ -95,7 +100,7 @@ std::vector<TargetReceipt> read_appeal(ByteView appeal) {
     std::vector<TargetReceipt> sealed(in.number_up_to(events_under_way_max));
     for (TargetReceipt& event : sealed) {
         event.index = in.number();
-        read_statement(in, event);
+        code_statement(in, event);
         event.mac = static_cast<ReceiptMac>(in.bits(receipt_mac_bits));
     }
     return in.ok() && in.bits_left() < 8 ? sealed : std::vector<TargetReceipt>{};
@@ -122,7 +127,7 @@ std::vector<UnitEvent> events_in(ByteView bulletin) {
     for (UnitEvent& event : events) {
         event = read_event(in);
         index = former_count == 0 && in.flag() ? in.number_up_to(log_index_max) : index;
-        event.heard_before = index > 0 ? std::optional{index} : std::nullopt;
+        event.raised_before = index_if_any(index);
     }
     return in.rest().size() == signature_bytes && in.ok() ? events : std::vector<UnitEvent>{};
 }

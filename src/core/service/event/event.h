@@ -12,9 +12,9 @@ struct UnitEvent {
     EventId id{};
     std::string text;  // a short text, not empty
     Duration age{};    // at least so long has passed since it was raised, on the node's clock
-    // The log's next index at its first console, which tells the unit's name then. Release 3.0.0 gave none,
-    // and nor does a console that may be behind.
-    std::optional<LogIndex> heard_before;
+    // The next index of its unit's own log then, which tells the name that the unit knew. A cut leaves no
+    // truer order between an event and a change of names. An earlier release may have given none.
+    std::optional<LogIndex> raised_before;
 
     [[nodiscard]] bool is(const UnitEvent& other) const { return unit == other.unit && id == other.id; }
 };
@@ -25,6 +25,7 @@ enum class EventCursor : std::uint64_t {};
 struct HeardEvent : UnitEvent {
     EventCursor cursor{};
     bool is_saved = false;  // at this console
+    bool is_past = false;   // it was listed here before the present incident began
 };
 
 // An event at one node, which goes on counting its age.
@@ -33,7 +34,7 @@ struct HeldEvent {
     Instant since;
 
     [[nodiscard]] UnitEvent at(Instant now) const {
-        return {event.unit, event.id, event.text, event.age + (now - since), event.heard_before};
+        return {event.unit, event.id, event.text, event.age + (now - since), event.raised_before};
     }
 };
 
@@ -45,16 +46,19 @@ struct RaisedEvent {
     WriteId write = 0;  // it outlives a restart once this is durable
 };
 
+// As `raised_before` is written, where 0 stands for none.
+[[nodiscard]] std::optional<LogIndex> index_if_any(LogIndex index);
+
 // Throws InputError, which says why.
 void require_event_text(std::string_view text);
 
 void write_event(BitWriter& out, const UnitEvent& event);
-// As in a bulletin, with its `heard_before`.
+// As in a bulletin, with its `raised_before`.
 void write_listed_event(BitWriter& out, const UnitEvent& event, const UnitEvent* previous);
 [[nodiscard]] UnitEvent read_event(BitReader& in);
 
-// An event goes to its first console as a receipt does. `tip` only keeps it short on air.
-[[nodiscard]] TargetReceipt seal_event(const PairKey& key, const UnitEvent& event, LogIndex tip);
+// An event goes to its first console as a receipt does.
+[[nodiscard]] TargetReceipt seal_event(const PairKey& key, const UnitEvent& event);
 // Nothing unless that key's unit has sealed it.
 [[nodiscard]] std::optional<UnitEvent> open_event(const PairKey& key, const TargetReceipt& sealed);
 

@@ -41,7 +41,7 @@ void Events::start_over(Instant now, const SavedEvents& raised) {
     for (auto& [number, item] : heard_.items()) {
         item.due.reset();
         item.bulletin.reset();
-        item.is_awaited = item.is_owed = false;
+        item.is_awaited = false;
         item.is_spread = item.event.unit != host_.config.id;
         heard_.save(number, item);
     }

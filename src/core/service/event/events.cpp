@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "core/base/deadline.h"
+#include "core/wire/history_call.h"
 
 namespace emberline {
 
@@ -38,6 +39,7 @@ constexpr Duration spreading_time = 110s;  // of this node's running, since mesh
 constexpr Duration retelling_wait = 10s;   // in which a bulletin that still stands comes
 constexpr Duration saving_patience = 5s;
 constexpr Duration plea_gap = 60s;
+constexpr const char* pleaders_record = "event/pleaders";
 // The pace allows about 160 in a bulletin's life.
 constexpr std::size_t bulletins_max = 512;
 
@@ -56,8 +58,10 @@ Events::Events(Host host, const Records& records, Seed seed, Instant now)
     const Instant due = now + random_.between(retelling_wait, 2 * retelling_wait);
     for (SavedEvents::Item& item : heard_.items() | std::views::values) {
         item.due = item.is_spread ? std::nullopt : std::optional{due};
-        if (!item.event.heard_before) {
-            unplaced_since_ = now;
+    }
+    if (const auto record = records.find(pleaders_record); record != records.end()) {
+        for (BitReader in{record->second}; in.bits_left() >= node_bits;) {
+            pleaders_[static_cast<NodeId>(in.bits(node_bits))] = now;
         }
     }
     plan(now);
@@ -68,10 +72,13 @@ std::optional<RaisedEvent> Events::raise(Instant now, const std::string& text) {
     if (own_.items().size() >= waiting_events_max) {
         return std::nullopt;
     }
-    const EventId id{random_.below(std::uint64_t{1} << event_id_bits)};
-    const RaisedEvent raised{id, own_.add(now, {host_.config.id, id, text}).write};
+    const UnitEvent event{.unit = host_.config.id,
+                          .id = EventId{random_.below(std::uint64_t{1} << event_id_bits)},
+                          .text = text,
+                          .raised_before = host_.tip() + 1};
+    const RaisedEvent raised{event.id, own_.add(now, event).write};
     if (host_.config.role == Role::console) {
-        keep(now, {host_.config.id, id, text});
+        keep(now, event);
     }
     on_timer(now);
     return raised;
@@ -79,7 +86,7 @@ std::optional<RaisedEvent> Events::raise(Instant now, const std::string& text) {
 
 // A console is its own first console, unless its card fails or stalls.
 bool Events::needs_another(const SavedEvents::Item& own) {
-    if (host_.config.role != Role::console) {
+    if (host_.config.role != Role::console || is_halted_) {
         return true;
     }
     const auto heard = heard_.find(own.event);
@@ -95,7 +102,7 @@ bool Events::send(Instant now, const SavedEvents::Item& item) const {
     }
     const NodeId console = consoles[item.tries < tries_at_nearest ? 0 : (item.tries - 1) % consoles.size()];
     const std::optional<PairKey> key = host_.trust.key_with(console, end_of_log);
-    return !key || host_.unicast(now, console, seal_event(*key, item.at(now), host_.tip()));
+    return !key || host_.unicast(now, console, seal_event(*key, item.at(now)));
 }
 
 void Events::send_due(Instant now) {
@@ -151,12 +158,22 @@ void Events::appeal_if_due(Instant now) {
     }
 }
 
-void Events::appeal(Instant now, NodeId console, bool is_hurried) {
+Notice Events::blank_appeal(Instant now, bool is_hurried) const {
     const Stamp mesh_time = host_.mesh_time(now);
     const Stamp late = mesh_time % appeal_period;
-    const NoticeKey name{Topic::event, no_node, static_cast<std::uint64_t>(mesh_time - late)};
     // The earliest has spread farthest, so it wins, but not over a hurried one.
-    const auto version = static_cast<std::uint64_t>((is_hurried ? 2 : 1) * appeal_period - late);
+    return {{Topic::event, no_node, static_cast<std::uint64_t>(mesh_time - late)},
+            static_cast<std::uint64_t>((is_hurried ? 2 : 1) * appeal_period - late)};
+}
+
+void Events::take_up(Instant now, ByteView appeal) {
+    Notice notice = blank_appeal(now, false);
+    notice.body.assign(appeal.begin(), appeal.end());
+    hear_appeal(now, notice);
+}
+
+void Events::appeal(Instant now, NodeId console, bool is_hurried) {
+    const auto [name, version, body] = blank_appeal(now, is_hurried);
     if (const auto rival = host_.gossip.notices().find(name);
         rival != host_.gossip.notices().end() && rival->second.version >= version) {
         return;
@@ -175,7 +192,7 @@ void Events::appeal(Instant now, NodeId console, bool is_hurried) {
         std::vector<TargetReceipt> sealed;
         for (SavedEvents::Item* item : items | std::views::take(events_under_way_max)) {
             item->tries += takes_turns ? 1 : 0;
-            sealed.push_back(seal_event(*key, item->at(now), 0));
+            sealed.push_back(seal_event(*key, item->at(now)));
         }
         hear_appeal(now, {name, version, write_appeal(sealed)});
     }
@@ -186,14 +203,14 @@ void Events::hear(Instant now, const TargetReceipt& sealed) {
     const std::optional<PairKey> key =
         host_.config.role == Role::console ? host_.trust.last_known_pair_key(unit) : std::nullopt;
     if (const std::optional<UnitEvent> event = key ? open_event(*key, sealed) : std::nullopt) {
-        take(now, *event, std::min(sealed.index, log_index_max - 1));
+        take(now, *event);
         plan(now);
     }
 }
 
 // A unit that repeats one after its bulletin has gone has missed that.
-void Events::take(Instant now, const UnitEvent& event, LogIndex units_tip) {
-    SavedEvents::Item& item = keep(now, event, units_tip);
+void Events::take(Instant now, const UnitEvent& event) {
+    SavedEvents::Item& item = keep(now, event);
     if (!item.bulletin) {
         item.due = earliest({item.due, now});
         item.is_awaited = true;
@@ -208,43 +225,68 @@ std::optional<Instant> Events::bulletin_turn() const {
         oldest = earliest({oldest, item.due});
         others += item.due ? 1 : 0;
     }
-    if (!oldest) {
+    if (!oldest || is_halted_) {
         return std::nullopt;
     }
     return std::max(air_paid_until_ + lot_,
                     *oldest + gathering_time + std::clamp(others, 0, delaying_events_max) * wait_per_event_);
 }
 
-SavedEvents::Item& Events::keep(Instant now, const UnitEvent& event, LogIndex units_tip) {
+SavedEvents::Item& Events::keep(Instant now, const UnitEvent& event) {
     if (const auto known = heard_.find(event); known != heard_.items().end()) {
         return known->second;
     }
     if (heard_.items().size() >= kept_events_max) {
         heard_.erase(heard_.items().begin());
     }
-    UnitEvent placed = event;
-    if (!placed.heard_before && host_.is_in_touch(now)) {
-        placed.heard_before = std::max(host_.tip(), units_tip) + 1;
-    } else if (!placed.heard_before) {
-        unplaced_since_ = unplaced_since_.value_or(now);
-    }
-    return heard_.add(now, placed, EventCursor{random_.next()});
+    return heard_.add(now, event, EventCursor{random_.next()});
 }
 
-// Those that came while this console may have been behind, once its log has passed that time.
-void Events::place_overtaken() {
-    if (!unplaced_since_ || host_.log_evidence() < unplaced_since_) {
+// It goes by ages, since a console or unit that is behind has an index from before an incident that has
+// begun.
+void Events::follow_incident(Instant now) {
+    const LogIndex incident = host_.incident_began_at();
+    if (std::exchange(incident_, incident) == incident || heard_.items().empty()) {
         return;
     }
-    unplaced_since_.reset();
+    const std::optional<Duration> age = host_.age_max(now, incident);
     for (auto& [number, item] : heard_.items()) {
-        if (!item.event.heard_before && host_.log_evidence() >= item.since) {
-            item.event.heard_before = host_.tip() + 1;
+        if (age && !item.is_past && item.at(now).age > *age) {
+            item.is_past = true;
             heard_.save(number, item);
-        } else if (!item.event.heard_before) {
-            unplaced_since_ = unplaced_since_.value_or(item.since);
         }
     }
+}
+
+// The order works only while its consoles run and save. So it shows when one is back, and not just silent.
+void Events::follow_pleaders(Instant now) {
+    for (const NoticeKey& key : bulletins_ | std::views::keys) {
+        if (const auto notice = host_.gossip.notices().find(key); pleaders_.contains(key.author) &&
+                                                                  notice != host_.gossip.notices().end() &&
+                                                                  notice->second.body.empty()) {
+            pleaders_[key.author] = now;
+        }
+    }
+    const auto is_back = [this](const auto& pleader) {
+        return host_.log_evidence() > pleader.second &&
+               std::ranges::count(host_.admitted(), pleader.first) > 0;
+    };
+    if (std::erase_if(pleaders_, is_back) == 0) {
+        return;
+    }
+    save_pleaders();
+    for (SavedEvents::Item& item : heard_.items() | std::views::values) {
+        item.told = running_time(now);
+        item.due = item.is_spread || item.bulletin ? item.due : now;
+    }
+}
+
+void Events::save_pleaders() {
+    BitWriter out;
+    for (const NodeId console : pleaders_ | std::views::keys) {
+        out.bits(static_cast<std::uint64_t>(console), node_bits);
+    }
+    host_.writes.put(pleaders_record, std::move(out).take());
 }
 
 void Events::hear(Instant now, const Notice& notice) {
@@ -253,6 +295,11 @@ void Events::hear(Instant now, const Notice& notice) {
     } else if (!notice.body.empty()) {
         hear_bulletin(now, notice);
     } else if (pass_on(now, notice)) {  // a plea
+        if (const NodeId author = notice.key.author;
+            host_.config.role == Role::console && author != host_.config.id &&
+            host_.trust.console_key(author, end_of_log) && pleaders_.insert_or_assign(author, now).second) {
+            save_pleaders();
+        }
         plan(now);
     }
 }
@@ -269,13 +316,18 @@ bool Events::pass_on(Instant now, const Notice& notice) {
 }
 
 void Events::hear_appeal(Instant now, const Notice& appeal) {
-    const std::vector<TargetReceipt> events = read_appeal(appeal.body);
+    std::vector<TargetReceipt> events = read_appeal(appeal.body);
     if (events.empty() || !pass_on(now, appeal)) {
         return;
     }
     for (const TargetReceipt& sealed : events) {
         hear(now, sealed);
     }
+    // Four long events can outgrow a letter, and none of them may always be the one that is left out.
+    while (write_appeal(events).size() > letter_bytes_max) {
+        events.erase(events.begin() + static_cast<std::ptrdiff_t>(random_.below(events.size())));
+    }
+    host_.on_appeal(now, write_appeal(events));
     plan(now);
 }
 
@@ -295,7 +347,7 @@ void Events::hear_bulletin(Instant now, const Notice& bulletin) {
         unread_.add(bulletin);
     }
     if (is_console && host_.writes.is_durable(std::exchange(bulletins_write_, host_.writes.newest()))) {
-        plea_due_ = now + saving_patience;
+        plea_due_ = host_.writes.is_failing() ? now : now + saving_patience;
     }
     plan(now);
 }
@@ -349,7 +401,7 @@ void Events::read(Instant now, const Notice& proven) {
         if (host_.config.role == Role::console) {
             SavedEvents::Item& item = keep(now, event);
             item.due.reset();
-            item.is_awaited = item.is_owed = false;
+            item.is_awaited = false;
             item.told = item.bulletin ? item.told : running_time(now);
             item.bulletin = proven.key;
         }
@@ -389,13 +441,7 @@ void Events::retire_bulletins(Instant now) {
         }
         return is_old;
     });
-    const bool has_plea = std::ranges::any_of(host_.gossip.notices(), [](const auto& notice) {
-        return notice.first.topic == Topic::event && notice.second.body.empty();
-    });
     for (auto& [number, item] : heard_.items()) {
-        if (!has_plea && std::exchange(item.is_owed, false)) {
-            item.due = now;
-        }
         if (!item.bulletin || bulletins_.contains(*item.bulletin)) {
             continue;
         }
@@ -405,24 +451,29 @@ void Events::retire_bulletins(Instant now) {
         }
         if (running_time(now) < item.told + spreading_time) {
             item.due = now;
-        } else if (has_plea) {
-            item.is_owed = true;
-        } else {
+        } else if (pleaders_.empty()) {
             item.is_spread = true;
             heard_.save(number, item);
         }
     }
 }
 
+void Events::set_halted(Instant now, bool is_halted) {
+    if (std::exchange(is_halted_, is_halted) != is_halted) {
+        plan(now);
+    }
+}
+
 void Events::on_timer(Instant now) {
+    follow_incident(now);
     if (!is_due(now, deadline_) && own_.items().empty()) {
         return;
     }
     for (const Notice& proven : unread_.take_proven(host_.trust)) {
         read(now, proven);
     }
-    place_overtaken();
     retire_bulletins(now);
+    follow_pleaders(now);
     send_due(now);
     appeal_if_due(now);
     plead_if_due(now);
@@ -435,8 +486,8 @@ void Events::on_timer(Instant now) {
 // All nodes retire a bulletin in the same slot, or their digests would differ.
 void Events::plan(Instant now) {
     std::ignore = running_time(now);
-    deadline_ = unread_.empty() && !unplaced_since_ ? std::nullopt
-                                                    : earliest({if_after(now, deadline_), now + look_gap});
+    deadline_ = unread_.empty() && pleaders_.empty() ? std::nullopt
+                                                     : earliest({if_after(now, deadline_), now + look_gap});
     if (!bulletins_.empty()) {
         const Stamp left =
             std::ranges::min(bulletins_ | std::views::values) + bulletin_life - host_.mesh_time(now);
@@ -460,12 +511,13 @@ bool Events::is_waiting(EventId id) const {
     return std::ranges::any_of(own_.items(), [id](const auto& item) { return item.second.event.id == id; });
 }
 
-std::vector<HeardEvent> Events::heard(Instant now, std::optional<EventCursor> after) const {
+std::vector<HeardEvent> Events::heard(Instant now, std::optional<EventCursor> after) {
+    follow_incident(now);  // a reader may have seen it in the status already
     std::vector<HeardEvent> events;
     for (auto item = heard_.items().rbegin(); item != heard_.items().rend() && item->second.cursor != after;
          ++item) {
-        events.push_back(
-            {item->second.at(now), item->second.cursor, host_.writes.is_durable(item->second.write)});
+        events.push_back({item->second.at(now), item->second.cursor,
+                          host_.writes.is_durable(item->second.write), item->second.is_past});
     }
     std::ranges::reverse(events);
     return events;

@@ -13,7 +13,7 @@ namespace emberline {
 //
 // Unicast needs a way that is known and right. So a unit that stays unanswered also floods an appeal, which
 // gets wherever a command does. A console that cannot save what it hears floods a plea each minute, and the
-// others tell it all again once those end.
+// others tell it all again once it is back in the order, however late that is.
 class Events {
 public:
     struct Host {
@@ -23,13 +23,15 @@ public:
         GossipStore& gossip;
         std::function<Stamp(Instant)> mesh_time;
         std::function<LogIndex()> tip;
-        std::function<bool(Instant)> is_in_touch;              // nothing says that the tip is old
-        std::function<std::optional<Instant>()> log_evidence;  // as in HealthReport
-        std::function<std::vector<NodeId>()> consoles;         // to which a way is known, nearest first
-        std::function<std::vector<NodeId>()> admitted;         // all the consoles of the view
+        std::function<LogIndex()> incident_began_at;
+        std::function<std::optional<Duration>(Instant, LogIndex)> age_max;  // of an entry, on this clock
+        std::function<std::optional<Instant>()> log_evidence;               // as in HealthReport
+        std::function<std::vector<NodeId>()> consoles;  // to which a way is known, nearest first
+        std::function<std::vector<NodeId>()> admitted;  // all the consoles of the view
         // Other consoles: those that ask for admission, and neighbours, with their boots.
         std::function<std::map<NodeId, BootId>()> outsiders;
         std::function<bool(Instant, NodeId console, const TargetReceipt&)> unicast;
+        std::function<void(Instant, ByteView)> on_appeal = [](Instant, ByteView) {};  // its own too
     };
 
     Events(Host host, const Records& records, Seed seed, Instant now);
@@ -38,6 +40,10 @@ public:
     std::optional<RaisedEvent> raise(Instant now, const std::string& text);
     void hear(Instant now, const TargetReceipt& sealed);
     void hear(Instant now, const Notice& notice);
+    // Floods an appeal that a unit of another history has made.
+    void take_up(Instant now, ByteView appeal);
+    // A halted console answers no event, since the consoles that work would then never get it.
+    void set_halted(Instant now, bool is_halted);
     void on_timer(Instant now);
     [[nodiscard]] std::optional<Instant> next_deadline() const { return deadline_; }
 
@@ -46,7 +52,7 @@ public:
     [[nodiscard]] const SavedEvents& waiting() const { return own_; }
     [[nodiscard]] bool is_waiting(EventId id) const;
     // At a console, in the order in which they came. If `after` is among them, only the later ones.
-    [[nodiscard]] std::vector<HeardEvent> heard(Instant now, std::optional<EventCursor> after) const;
+    [[nodiscard]] std::vector<HeardEvent> heard(Instant now, std::optional<EventCursor> after);
 
 private:
     void send_due(Instant now);
@@ -54,6 +60,7 @@ private:
     [[nodiscard]] bool needs_another(const SavedEvents::Item& own);
     void appeal_if_due(Instant now);
     void appeal(Instant now, NodeId console, bool is_hurried);
+    [[nodiscard]] Notice blank_appeal(Instant now, bool is_hurried) const;
     [[nodiscard]] bool pass_on(Instant now, const Notice& notice);
     void hear_appeal(Instant now, const Notice& appeal);
     void hear_bulletin(Instant now, const Notice& bulletin);
@@ -61,9 +68,11 @@ private:
     void plead_if_due(Instant now);
     void post(Instant now, Bytes body);
     [[nodiscard]] Duration running_time(Instant now);
-    void take(Instant now, const UnitEvent& event, LogIndex units_tip = 0);
-    SavedEvents::Item& keep(Instant now, const UnitEvent& event, LogIndex units_tip = 0);
-    void place_overtaken();
+    void take(Instant now, const UnitEvent& event);
+    SavedEvents::Item& keep(Instant now, const UnitEvent& event);
+    void follow_incident(Instant now);
+    void follow_pleaders(Instant now);
+    void save_pleaders();
     void read(Instant now, const Notice& proven);
     [[nodiscard]] std::optional<Instant> bulletin_turn() const;
     void post_bulletin(Instant now);
@@ -84,7 +93,10 @@ private:
     std::map<NodeId, BootId> outsiders_;  // as last seen
     WriteId bulletins_write_ = 0;         // once it is durable, so is all that bulletins have brought
     std::optional<Instant> plea_due_;
-    std::optional<Instant> unplaced_since_;  // when the first event with no `heard_before` came
+    // Saved: the consoles that may lack what they have listed. With each, when a plea of its last stood.
+    std::map<NodeId, Instant> pleaders_;
+    LogIndex incident_ = 0;
+    bool is_halted_ = false;
     Instant awake_at_;
     Duration running_time_{};
     std::optional<Instant> deadline_;

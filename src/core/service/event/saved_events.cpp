@@ -14,9 +14,9 @@ SavedEvents::SavedEvents(std::string prefix, const Records& records, WriteQueue&
         BitReader in{record->second};
         const std::uint64_t number = in.number_up_to(number_max);
         if (Item item{{read_event(in), now}, EventCursor{in.bits(cursor_bits)}, in.flag()}; in.ok()) {
-            if (const ByteView rest = in.rest(); !rest.empty()) {
-                item.event.heard_before = BitReader{rest}.number();
-            }
+            BitReader rest{in.rest()};  // an earlier release wrote less of it, which reads as zeros
+            item.event.raised_before = index_if_any(rest.number());
+            item.is_past = rest.flag();
             items_[number] = std::move(item);
         }
     }
@@ -35,11 +35,10 @@ WriteId SavedEvents::save(std::uint64_t number, const Item& item) {
     write_event(out, item.event);
     out.bits(static_cast<std::uint64_t>(item.cursor), cursor_bits);
     out.flag(item.is_spread);
-    if (item.event.heard_before) {
-        BitWriter rest;
-        rest.number(*item.event.heard_before);
-        out.raw(rest.bytes());
-    }
+    BitWriter rest;
+    rest.number(item.event.raised_before.value_or(0));
+    rest.flag(item.is_past);
+    out.raw(rest.bytes());
     return writes_.put(prefix_ + std::to_string(number), std::move(out).take());
 }
 

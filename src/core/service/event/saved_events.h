@@ -15,6 +15,7 @@ public:
     struct Item : HeldEvent {
         EventCursor cursor{};
         bool is_spread = false;  // a bulletin has named it for long enough
+        bool is_past = false;    // as in HeardEvent
         // The rest is not saved.
         WriteId write = 0;
         std::optional<Instant> due;  // to be sent
@@ -22,7 +23,6 @@ public:
         std::optional<NoticeKey> bulletin;  // that names it, and stands
         Duration told{};                    // when that came, in this boot's running time
         bool is_awaited = false;            // its unit repeats it until the next bulletin names it
-        bool is_owed = false;               // to a console that could not save it
     };
     using Items = std::map<std::uint64_t, Item>;  // oldest first
 

@@ -4,8 +4,8 @@
 #include <openssl/err.h>
 #include <openssl/evp.h>
 #include <openssl/hmac.h>
-#include <openssl/kdf.h>
 
+#include <algorithm>
 #include <memory>
 
 #include "core/base/require.h"
@@ -112,21 +112,15 @@ std::array<std::uint8_t, 32> hmac_sha256(ByteView key, ByteView text) {
     return mac;
 }
 
+// For a key of one block, HKDF-Expand is one HMAC. OpenSSL's own HKDF spends most of its time on setting up.
 void expand_key(ByteView secret, std::string_view purpose, ByteView detail, std::span<std::uint8_t> key) {
     Bytes info(purpose.begin(), purpose.end());
     info.push_back(0);  // so that no purpose is the start of another
     info.insert(info.end(), detail.begin(), detail.end());
-    const std::unique_ptr<EVP_PKEY_CTX, decltype(&EVP_PKEY_CTX_free)> context{
-        EVP_PKEY_CTX_new_id(EVP_PKEY_HKDF, nullptr), EVP_PKEY_CTX_free};
-    std::size_t length = key.size();
-    require(
-        context && EVP_PKEY_derive_init(context.get()) == 1 &&
-            EVP_PKEY_CTX_set_hkdf_mode(context.get(), EVP_PKEY_HKDEF_MODE_EXPAND_ONLY) == 1 &&
-            EVP_PKEY_CTX_set_hkdf_md(context.get(), EVP_sha256()) == 1 &&
-            EVP_PKEY_CTX_set1_hkdf_key(context.get(), secret.data(), static_cast<int>(secret.size())) == 1 &&
-            EVP_PKEY_CTX_add1_hkdf_info(context.get(), info.data(), static_cast<int>(info.size())) == 1 &&
-            EVP_PKEY_derive(context.get(), key.data(), &length) == 1,
-        "OpenSSL offers HKDF");
+    info.push_back(1);  // the block's number
+    const auto block = hmac_sha256(secret, info);
+    require(key.size() <= block.size(), "a derived key takes one block");
+    std::copy_n(block.begin(), key.size(), key.begin());
 }
 
 }  // namespace emberline

@@ -2,6 +2,7 @@
 
 #include "core/service/command/command_body.h"
 #include "core/service/command/command_pack.h"
+#include "core/service/command/standing.h"
 #include "core/service/proof/crypto.h"
 #include "core/service/proof/proof.h"
 
@@ -12,17 +13,42 @@ std::size_t Prover::pack_proof_bytes() const {
 }
 
 ProofKind Prover::proof_alone(const Entry& command, bool is_demanded) const {
-    // What the console adds about other commands must not cost this one its signature.
-    Entry unmarked = command;
-    unmarked.passed_by.clear();
-    unmarked.overtaken.clear();
-    const ProofKind weakest =
-        weakest_proof(unmarked) == ProofKind::signature ? ProofKind::signature : weakest_proof(command);
+    const ProofKind weakest = weakest_proof(command);
     const auto is_paired = [this](NodeId target) { return trust_.pair_key(target).has_value(); };
     const bool suffices = !is_demanded && !trust_.signs_all() &&
                           (weakest == ProofKind::none ? !config_.credentials.policy.demands_proof
                                                       : std::ranges::all_of(command.targets, is_paired));
     return suffices ? weakest : ProofKind::signature;
+}
+
+void Prover::fit_to_frame(Entry& command, bool is_demanded) const {
+    const std::optional<TryTag> tag = try_tag_of(command);
+    if (tag && command.giver && command.giver->is_token) {
+        command.retry_tag = packed(shortened(*tag));
+    }
+    const auto fits = [&](Entry alone) {
+        choose_proofs({&alone, 1}, is_demanded);
+        return seal(alone).body.size() <= fragment_bytes;
+    };
+    if (fits(command)) {
+        return;
+    }
+    Entry shorter = command;
+    if (tag && command.payload.size() >= short_tag_payload_bytes_min) {
+        shorter.retry_tag = packed(shortened(*tag));
+    }
+    // A span that has only just begun is in doubt for little longer without its other clocks.
+    constexpr Stamp prompt_max = std::chrono::seconds{2} / stamp_tick;
+    if (shorter.span && !fits(shorter) &&
+        (shorter.span->start >= command.stamp - prompt_max || !can_supersede(command))) {
+        shorter.span->on_clocks.clear();
+    }
+    if (!fits(shorter) && !can_supersede(command)) {
+        shorter.giver.reset();
+    }
+    if (fits(shorter)) {
+        command = std::move(shorter);
+    }
 }
 
 void Prover::choose_proofs(std::span<Entry> commands, bool is_demanded) const {

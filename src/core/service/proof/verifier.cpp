@@ -4,10 +4,10 @@
 
 #include "core/base/bits.h"
 #include "core/disk/records.h"
+#include "core/migrate/former_verdicts.h"
 #include "core/service/admin/admin_record.h"
 #include "core/service/command/command_body.h"
 #include "core/service/command/command_pack.h"
-#include "core/service/command/countermand.h"
 #include "core/service/proof/crypto.h"
 #include "core/service/proof/proof.h"
 
@@ -97,10 +97,8 @@ Verifier::Verifier(const NodeConfig& config, const Trust& trust, const Records& 
 }
 
 void Verifier::start(const Records& records, Log& log, AdminChain& orders) {
-    const auto record = records.find(unchecked_key);
-    const bool is_saved = record != records.end();
-    if (is_saved && !record->second.empty()) {
-        unchecked_ = BitReader{record->second}.number_up_to(log_index_max);
+    if (const std::optional<LogIndex> saved = number_at(records, unchecked_key, log_index_max)) {
+        unchecked_ = *saved;
         return;
     }
     if (!config_.credentials.policy.added_later) {
@@ -114,10 +112,8 @@ void Verifier::start(const Records& records, Log& log, AdminChain& orders) {
             on_prefix(index, *stored, log);
         }
     }
-    unchecked_ = is_saved ? last : 0;
-    BitWriter out;
-    out.number(unchecked_);
-    writes_.put(unchecked_key, std::move(out).take());
+    unchecked_ = records.contains(unchecked_key) ? last : 0;
+    writes_.put(unchecked_key, number_record(unchecked_));
 }
 
 void Verifier::on_entry(LogIndex index, const StoredEntry& entry) {

@@ -10,6 +10,7 @@ std::string cursor_text(const Cursor& cursor) {
 }
 
 std::optional<Cursor> parse_cursor(std::string_view text) {
+    text = text.substr(0, text.find(inbox_mark));
     const std::size_t first = text.find('-');
     const std::size_t last = text.rfind('-');
     if (first == last) {

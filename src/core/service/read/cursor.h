@@ -16,6 +16,9 @@ struct Cursor {
     bool operator==(const Cursor&) const = default;
 };
 
+// An inbox may put more after this, which names no other entry.
+inline constexpr char inbox_mark = '~';
+
 // Opaque to clients. It needs no escaping in a URL, and is never a number.
 [[nodiscard]] std::string cursor_text(const Cursor& cursor);
 [[nodiscard]] std::optional<Cursor> parse_cursor(std::string_view text);

@@ -8,16 +8,12 @@
 
 namespace emberline::service {
 
-// How long a reader of this unit's commands is held up by the last of them, while that awaits its late
-// signature.
-enum class Hold : std::uint8_t { never, after_a_swap, until_proven };
-
 // Which entries a reader wants.
 struct Interest {
     EntryFilter filter;
     bool proves_all =
         true;  // otherwise it is spared the proofs of those that are neither from nor to this node
-    Hold hold = Hold::after_a_swap;
+    bool may_wait = true;  // a while, for an entry's late signature or the repair of its rival
 };
 
 // A signature can take a small board longer than its radio waits, so the host runs the check, on any thread.
@@ -36,7 +32,7 @@ struct Delivery {
 // The reader must not go past it. A durable write ends each of these.
 enum class NotYet : std::uint8_t {
     missing,        // it is not delivered, or the disk has lost it and the node refills it
-    lacks_context,  // the rest of its pack, or a record of the roster
+    lacks_context,  // the rest of its pack, a record of the roster, or a rival that is being refilled
     awaits_proof,   // its late signature
 };
 

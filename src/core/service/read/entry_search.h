@@ -39,6 +39,12 @@ public:
     // doubts counts as a match.
     EntrySearch(EntryFilter filter, LogIndex first, LogIndex last, std::uint64_t count_max);
 
+    // Only the oldest `count` are wanted. Links lead backwards, so it then also scans from `first`, and ends
+    // with whichever way ends sooner.
+    void stop_at_oldest(std::uint64_t count) { oldest_wanted_ = count; }
+    // Once it is finished, it has looked this far.
+    [[nodiscard]] LogIndex last() const { return last_; }
+
     // Reads a few milliseconds' worth.
     [[nodiscard]] Progress advance(Log& log, const NodeRoster& roster);
     [[nodiscard]] const EntryFilter& filter() const { return filter_; }
@@ -49,6 +55,7 @@ public:
 
 private:
     void begin(const Log& log, const NodeRoster& roster);
+    [[nodiscard]] bool scan_finishes(Log& log, const NodeRoster& roster);
     // False if it must wait for a record of the roster.
     [[nodiscard]] bool judge(const Entry& entry, const NodeRoster& roster);
 
@@ -59,6 +66,9 @@ private:
     std::optional<std::uint64_t> sure_;  // matches before the oldest doubt
     std::map<NameKey, LogIndex> next_;   // no later entry with that key is still unread
     std::vector<LogIndex> found_;
+    std::uint64_t oldest_wanted_ = 0;  // 0 unless it scans
+    std::vector<LogIndex> oldest_;     // rising
+    LogIndex scanned_ = 0;             // entries from `first_` on
 };
 
 }  // namespace emberline

@@ -21,21 +21,47 @@ Reading Judge::read(Instant now, LogIndex index, const Interest& interest) const
     if (has_lost_id || !interest.filter.matches(*entry, from_.roster)) {
         return Filtered::out;
     }
+    const Verdict verdict = entry->verdict;
+    judge_standing(*entry, interest.filter.unit.value_or(self));
+    if (entry->verdict != verdict && interest.may_wait && may_await_refill(*entry)) {
+        return NotYet::lacks_context;
+    }
+    if (interest.filter.unit && is_superseded_at(*entry, *interest.filter.unit)) {
+        entry->verdict = Verdict::superseded;
+    }
     const bool wants_proof =
         interest.proves_all || entry->console == self || std::ranges::count(entry->targets, self) > 0;
     std::optional<ProofCheck> check = wants_proof ? proof_check(*entry) : Finding::unproven;
     if (!check) {
         return NotYet::lacks_context;
     }
-    entry->awaits_proof = entry->verdict == Verdict::applies &&
+    entry->awaits_proof = entry->verdict == Verdict::applies && !is_superseded_at(*entry, self) &&
                           from_.verifier.late_proofs().mac_of(*entry) == LateProofs::Mac::awaited &&
                           run_check(*check) == Finding::unproven;
-    if (entry->awaits_proof && interest.filter.unit == self && from_.proof_wait != nullptr &&
-        from_.proof_wait->holds_back(index, interest.hold)) {
+    if (entry->awaits_proof && interest.may_wait && interest.filter.unit == self &&
+        from_.proof_wait != nullptr && from_.proof_wait->holds_back(*entry)) {
         return NotYet::awaits_proof;
     }
     const Freshness age = freshness(now, *entry);
     return Delivery{std::move(*entry), std::move(*check), age};
+}
+
+// An application gives up for good what reads `unknown`. But an entry that every log has lost must not hold
+// up the later commands.
+bool Judge::may_await_refill(const Entry& entry) const {
+    constexpr Stamp patience = std::chrono::seconds{20} / stamp_tick;
+    const std::optional<StoredEntry> newest = from_.log.entry_store().peek(from_.log.tip().index);
+    return is_running() && from_.log.first_missing().value_or(entry.index) < entry.index && newest &&
+           newest->stamp < entry.stamp + patience;
+}
+
+void Judge::judge_standing(Entry& entry, NodeId unit) const {
+    const Verdict verdict = entry.verdict;
+    if (verdict == Verdict::applies && entry.index > from_.log.state().judged.index) {
+        entry.verdict = Verdict::unknown;  // it may yet prove a repeat
+    }
+    const bool is_unsure = std::ranges::count(standings_.judge(entry), unit) > 0;
+    entry.verdict = is_unsure ? Verdict::unknown : verdict;
 }
 
 Freshness Judge::freshness(Instant now, const Entry& entry) const {

@@ -4,6 +4,7 @@
 
 #include "core/service/proof/verifier.h"
 #include "core/service/read/delivery.h"
+#include "core/service/read/known_past.h"
 #include "core/service/read/proof_wait.h"
 #include "core/service/roster/installation.h"
 #include "core/service/roster/node_roster.h"
@@ -24,18 +25,25 @@ public:
         const ProofWait* proof_wait = nullptr;  // likewise
     };
 
-    explicit Judge(Sources sources) : from_(std::move(sources)) {}
+    explicit Judge(Sources sources)
+        : from_(std::move(sources)), past_(from_.config, from_.log, from_.roster) {}
 
     [[nodiscard]] Reading read(Instant now, LogIndex index, const Interest& interest = {}) const;
 
-    // Two steps of that, for one who has the entry already.
+    // Steps of that, for one who has the entry already. The first fills in where it is superseded, and makes
+    // its verdict `unknown` if it cannot tell that of the unit. The entry may be past a gap, and what is then
+    // unknown may be known once the gap is filled.
+    void judge_standing(Entry& entry, NodeId unit) const;
     [[nodiscard]] Freshness freshness(Instant now, const Entry& entry) const;
     [[nodiscard]] std::optional<ProofCheck> proof_check(const Entry& entry) const;
 
 private:
     [[nodiscard]] bool is_running() const { return static_cast<bool>(from_.gauge_age); }
+    [[nodiscard]] bool may_await_refill(const Entry& entry) const;
 
     Sources from_;
+    KnownPast past_;
+    Standings standings_{past_};
 };
 
 }  // namespace emberline::service

@@ -1,6 +1,9 @@
 #include "core/service/read/proof_wait.h"
 
+#include <set>
+
 #include "core/base/deadline.h"
+#include "core/disk/records.h"
 #include "core/service/read/entry_search.h"
 
 namespace emberline {
@@ -10,23 +13,23 @@ constexpr const char* waited_key = "proof/waited";
 constexpr std::size_t held_commands_max = 32;  // an application needs only the last of each of its topics
 }  // namespace
 
-ProofWait::ProofWait(Host host, const Records& records) : host_(std::move(host)) {
-    if (const auto record = records.find(waited_key); record != records.end()) {
-        waited_for_ = BitReader{record->second}.number_up_to(log_index_max);
-    }
-}
+ProofWait::ProofWait(Host host, const Records& records)
+    : host_(std::move(host)), waited_for_(number_at(records, waited_key, log_index_max)) {}
 
 LogIndex ProofWait::swapped_at() const {
     return host_.roster.history().holder(host_.config.id).since;
 }
 
-LogIndex ProofWait::last_command() const {
-    LogIndex last = 0;
-    for (const NameKey key :
-         keys_of({.id = host_.config.id, .zones = host_.roster.zones_of(host_.config.id)})) {
-        last = std::max(last, host_.log.last_named(key));
+std::vector<Entry> ProofWait::standing_among(std::span<const LogIndex> indexes) const {
+    std::vector<Entry> commands;
+    for (const LogIndex index : indexes) {
+        Entry entry = past_.read(index).value_or(Entry{});
+        standings_.judge(entry);
+        if (entry.verdict != Verdict::overridden && !is_superseded_at(entry, host_.config.id)) {
+            commands.push_back(std::move(entry));
+        }
     }
-    return last;
+    return commands;
 }
 
 // It waits once for its enrolment, and once more from then.
@@ -40,37 +43,36 @@ void ProofWait::look(Instant now) {
         until_ = now + late_signature_patience;
     } else if (is_due(now, until_)) {
         until_.reset();
-        BitWriter out;
-        out.number(waited_for_.value());
-        host_.writes.put(waited_key, std::move(out).take());  // this also wakes the readers
+        host_.writes.put(waited_key, number_record(waited_for_.value()));  // this also wakes the readers
     }
 }
 
-bool ProofWait::holds_back(LogIndex index, service::Hold hold) const {
-    if (hold == service::Hold::never || (hold == service::Hold::after_a_swap && !until_ && !must_begin())) {
+bool ProofWait::holds_back(const Entry& entry) const {
+    if (!until_ && !must_begin()) {
         return false;
     }
-    const auto awaits_too = [this](LogIndex next) {
-        const std::optional<Entry> entry = host_.log.entry(next);
-        return entry && host_.proofs.mac_of(*entry) == LateProofs::Mac::awaited;
+    const auto can_wait = [&](const Entry& next) {
+        return host_.proofs.mac_of(next) == LateProofs::Mac::awaited;
     };
-    EntrySearch later{{.unit = host_.config.id}, index + 1, end_of_log, held_commands_max};
+    EntrySearch later{{.unit = host_.config.id}, entry.index + 1, end_of_log, held_commands_max};
     return later.advance(host_.log, host_.roster) == EntrySearch::Progress::finished &&
-           later.found().size() < held_commands_max && std::ranges::all_of(later.found(), awaits_too);
+           later.found().size() < held_commands_max &&
+           std::ranges::all_of(standing_among(later.found()), can_wait);
 }
 
 std::optional<Entry> ProofWait::unproven_command() const {
     if (!waited_for_ || until_) {
         return std::nullopt;
     }
-    const auto read = [this](LogIndex index) {
-        return index >= host_.log.first_index() ? host_.log.entry(index) : std::nullopt;
-    };
-    std::optional<Entry> entry = read(last_command());
-    if (entry && entry->repeat_of) {
-        entry = read(*entry->repeat_of);
+    EntrySearch last{{.unit = host_.config.id}, 1, end_of_log, held_commands_max};
+    std::ignore = last.advance(host_.log, host_.roster);
+    std::set<std::string> topics;
+    for (Entry& entry : standing_among(last.found())) {
+        if (topics.insert(entry.topic).second && host_.proofs.mac_of(entry) >= LateProofs::Mac::awaited) {
+            return std::move(entry);
+        }
     }
-    return entry && host_.proofs.mac_of(*entry) >= LateProofs::Mac::awaited ? entry : std::nullopt;
+    return std::nullopt;
 }
 
 }  // namespace emberline

@@ -14,15 +14,12 @@ class SharedPast {
 public:
     SharedPast(const Records& records, WriteQueue& writes);
 
-    // An order that the node finds on its disk before this call came at an unknown point.
-    void on_started() { has_started_ = true; }
     void on_go_on(LogIndex delivered);
     [[nodiscard]] bool includes(LogIndex index) const { return index <= end_.value_or(index); }
 
 private:
     WriteQueue& writes_;
     std::optional<LogIndex> end_;
-    bool has_started_ = false;
 };
 
 }  // namespace emberline

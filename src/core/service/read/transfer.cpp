@@ -64,10 +64,11 @@ LogRecords readable_log_in(const NodeConfig& config, const Recovered& recovered,
 
 SavedLog::SavedLog(const NodeConfig& config, const Recovered& recovered, const LogReader& reader)
     : SavedLog(config, recovered, reader, readable_log_in(config, recovered, reader)) {
-    // The damage may have taken changes of the roster too.
+    // The damage may have taken changes of the roster too, and the keys by which rivals are found.
     for (LogIndex index = 1; is_salvaged_ && index <= delivered(); ++index) {
         if (const std::optional<StoredEntry> stored = log_->entry_store().peek(index)) {
             roster_->on_entry(index, *stored);
+            log_->file(open_entry(index, *stored), *stored);
         }
     }
 }

@@ -15,7 +15,7 @@ inline constexpr LogIndex receipt_lifetime_entries = 4096;
 // A node that boots fetches them all, in some twenty frames.
 inline constexpr std::size_t receipt_notices_max = 256;
 
-inline constexpr std::size_t request_receipts_max = 48;  // they fit one frame
+inline constexpr std::size_t request_receipts_max = 48;  // they fit one frame, unless their topics vary
 
 // A receipt that a console still waits for.
 struct OpenReceipt {
@@ -24,7 +24,7 @@ struct OpenReceipt {
     bool delivered = false;  // only the outcome is lacking
     Duration spread{};       // how long its target may hold it back. Not on the air
     bool skipped = false;    // its console started at the present, and knows few hashes from there on
-    bool failed = false;     // it is not asked for: the console only reminds the mesh of it
+    NameCode topic = 0;      // for a target that has skipped the entry. 0 stands for every topic
     bool operator==(const OpenReceipt&) const = default;
 };
 using ReceiptRequest = std::vector<OpenReceipt>;
@@ -44,21 +44,14 @@ public:
     explicit ReceiptBoard(GossipStore& gossip_store, SheetTest is_of_own_log = {})
         : gossip_store_(gossip_store), is_of_own_log_(std::move(is_of_own_log)) {}
 
-    // A sheet names entries by index, and after an order to go on an index may mean another command. So the
-    // board takes only sheets of its node's history, and forgets the others.
-    void enter_history(ViewNumber history);
-    // A notice of this node's own, as it goes on the air.
-    [[nodiscard]] Notice in_history(Notice notice) const;
-    [[nodiscard]] bool is_in_history(const Notice& notice) const {
-        return notice.key == key_of(notice.key.author);
-    }
+    // Sheets and requests name entries by index, and in another history an index may mean another command.
+    void clear();
 
     // Its sheet, unless it is malformed or no news. It is posted unless it is too old to keep.
     std::optional<ReceiptSheet> offer(const Notice& notice);
     // Likewise for a console's request.
     std::optional<ReceiptRequest> offer_request(const Notice& notice);
     void post_request(NodeId console, const ReceiptRequest& request);
-    [[nodiscard]] ReceiptRequest request_of(NodeId console) const;
     // A new notice below this version would be retired as soon as it is posted.
     [[nodiscard]] std::uint64_t version_min() const;
     void retire_outdated(LogIndex tip);
@@ -68,7 +61,6 @@ public:
     [[nodiscard]] std::size_t reasons_for(LogIndex index) const;
 
 private:
-    [[nodiscard]] NoticeKey key_of(NodeId target) const;
     // False if it is no news.
     bool keep(const Notice& notice);
     void trim();
@@ -77,7 +69,6 @@ private:
     SheetTest is_of_own_log_;
     std::set<std::pair<std::uint64_t, NoticeKey>> by_version_;
     LogIndex tip_ = 0;
-    ViewNumber history_ = 0;
 };
 
 }  // namespace emberline

@@ -27,12 +27,15 @@ NodeId writer_of(const TargetReceipt& receipt, const Entry& entry) {
 
 ReceiptSheet as_sheet(const TargetReceipt& receipt, const Entry& entry) {
     using enum TargetReceipt::Word;
-    ReceiptSheet sheet{.first = entry.index,
+    ReceiptSheet sheet{.first = receipt.earlier.empty() ? entry.index : receipt.earlier.back(),
                        .through = entry.index,
                        .installation = receipt.installation,
                        .boot = receipt.boot};
     if (receipt.word != delivered) {
         sheet.outcomes = {{entry.index, receipt.word == done ? Outcome::done : Outcome::failed}};
+        for (const LogIndex index : receipt.earlier) {
+            sheet.outcomes.push_back({index, sheet.outcomes.front().outcome});
+        }
         sheet.state = unpack_state(receipt.state, entry);
     }
     return sheet;

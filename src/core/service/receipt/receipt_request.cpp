@@ -24,6 +24,10 @@ constexpr Duration gap_min = 1min;
 constexpr Duration gap_max = 16min;
 constexpr Duration answered_gap = 15s;
 constexpr Duration prompt_gap = 5s;
+// After a fire each console has new questions, and all in vain. So they share one ration of unanswered ones.
+constexpr Duration request_price = 16s;
+constexpr Duration request_allowance = 2 * request_price;
+constexpr int request_turns = 4;
 
 Duration delivery_patience_for(LogIndex index, LogIndex tip) {
     return tip < index + quiet_entries_max ? quiet_delivery_patience : delivery_patience;
@@ -35,14 +39,25 @@ void ReceiptRequests::watch(Instant now) {
     next_look_ = next_look_.value_or(now + look_gap);
 }
 
+void ReceiptRequests::count_request(Instant now) {
+    paid_until_ = std::clamp(paid_until_, now, now + request_allowance) + request_price;
+}
+
+void ReceiptRequests::count_answer(Instant now) {
+    paid_until_ = std::max(paid_until_, now) - request_price;
+}
+
 void ReceiptRequests::follow(Instant now, const ReceiptRequest& open) {
     const std::map<LogIndex, Watched> before = std::exchange(watched_, {});
     for (const OpenReceipt& receipt : open) {
         ++watched_[receipt.index].open;
+        watched_[receipt.index].unknown += receipt.delivered ? 0 : 1;
     }
     for (auto& [index, watched] : watched_) {
         if (const auto seen = before.find(index); seen != before.end()) {
-            watched.since = seen->second.since;
+            watched.is_asked = seen->second.is_asked;
+            watched.since =
+                watched.unknown < seen->second.unknown && !watched.is_asked ? now : seen->second.since;
             watched.last_outcome = watched.open < seen->second.open ? now : seen->second.last_outcome;
         } else {
             // Whatever was sent while this console was down is lost.
@@ -132,19 +147,25 @@ ReceiptRequest ReceiptRequests::look(Instant now, const ReceiptRequest& open, Lo
                             [&](const OpenReceipt& asked) { return std::ranges::count(open, asked) == 0; })) {
         asked_for_.clear();
         gap_ = answered_gap;
+        count_answer(now);
     }
     if (overdue.empty()) {
         gap_ = {};
         return {};
     }
-    if (asked_ && now < *asked_ + gap_for(overdue, excess)) {
+    const bool has_news = std::ranges::any_of(overdue, [&](const OpenReceipt& one) { return is_new(one); });
+    // Those that have waited longest go first.
+    const Duration waited = asked_ ? now - *asked_ : request_allowance * request_turns;
+    if (paid_until_ > now + (has_news ? std::min(request_allowance, waited / request_turns) : 0s) ||
+        (asked_ && now < *asked_ + gap_for(overdue, excess))) {
         return {};
     }
+    count_request(now);
     asked_ = now;
     asked_for_ = choose(overdue);
-    const bool has_new = std::ranges::any_of(asked_for_, [&](const OpenReceipt& one) { return is_new(one); });
-    gap_ = has_new ? gap_min : std::clamp(2 * gap_, gap_min, gap_max);
+    gap_ = has_news ? gap_min : std::clamp(2 * gap_, gap_min, gap_max);
     for (const OpenReceipt& receipt : asked_for_) {
+        watched_.at(receipt.index).is_asked = true;
         LogIndex& through = asked_through_[{receipt.target, receipt.delivered}];
         through = std::max(through, receipt.index);
     }

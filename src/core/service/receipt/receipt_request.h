@@ -13,6 +13,9 @@ class ReceiptRequests {
 public:
     // A command of this console may now be waiting for a receipt.
     void watch(Instant now);
+    // Another console's, and any unit's sheet.
+    void count_request(Instant now);
+    void count_answer(Instant now);
     [[nodiscard]] std::optional<Instant> next_deadline() const { return next_look_; }
     // Takes every receipt that is not final, oldest first, and returns those to ask for now. `excess`
     // is that of the FloodPace.
@@ -24,7 +27,9 @@ private:
     using Question = std::pair<NodeId, bool>;
     struct Watched {
         std::size_t open = 0;  // receipts
-        Instant since;
+        std::size_t unknown = 0;
+        Instant since;  // or since one of those came unasked
+        bool is_asked = false;
         std::optional<Instant> last_outcome;
     };
 
@@ -37,6 +42,7 @@ private:
     std::optional<Instant> next_look_;
     std::map<LogIndex, Watched> watched_;
     std::optional<Instant> asked_;
+    Instant paid_until_ = Instant::min();
     ReceiptRequest asked_for_;
     std::map<Question, LogIndex> asked_through_;  // one answer covers the earlier entries too
     bool has_looked_ = false;                     // in this boot

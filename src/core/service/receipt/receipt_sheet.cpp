@@ -1,14 +1,41 @@
 #include "core/service/receipt/receipt_sheet.h"
 
-#include "core/base/short_text.h"
+#include "core/base/two_way.h"
 #include "core/service/command/command_body.h"
 
 namespace emberline {
 
 namespace {
+
+using namespace two_way;
+
 constexpr unsigned distance_order = 3;  // a target acts within a few entries of the tip
 constexpr unsigned stamp_order = 20;
 constexpr std::uint64_t stamp_max = (std::uint64_t{1} << packed_stamp_bits_max) - 1;
+
+void code_sheet(auto& io, auto& sheet, LogIndex ceiling, std::size_t outcomes_max) {
+    const auto below = [&](LogIndex top, auto& index) {
+        set(io, index, top - number(io, top - index, {top, distance_order}));
+    };
+    number(io, sheet.first, {.most = log_index_max + 1, .least = 1});
+    below(ceiling, sheet.through);
+    list(io, sheet.outcomes, {outcomes_max}, [&](auto& told) {
+        below(sheet.through, told.index);
+        set(io, told.outcome, flag(io, told.outcome == Outcome::failed) ? Outcome::failed : Outcome::done);
+    });
+}
+
+void code_statement(auto& io, auto& sheet, LogIndex ceiling) {
+    code_sheet(io, sheet, ceiling, sheet_outcomes_max);
+    bits(io, sheet.installation, installation_nonce_bits);
+    bits(io, sheet.boot, boot_tag_bits);
+    bits(io, sheet.mark, log_mark_bits);
+    maybe(io, sheet.state, [&](auto& state) {
+        text(io, state.text);
+        number(io, state.at, {stamp_max, stamp_order});
+    });
+}
+
 }  // namespace
 
 ReceiptState receipt_for(const ReceiptSheet& sheet, LogIndex index) {
@@ -25,46 +52,22 @@ std::string reason_for(const ReceiptSheet& sheet, LogIndex index) {
 }
 
 void write_sheet(BitWriter& out, const ReceiptSheet& sheet, LogIndex ceiling) {
-    out.number(sheet.first - 1);
-    out.number(ceiling - sheet.through, distance_order);
-    out.number(sheet.outcomes.size());
-    for (const EntryOutcome& reported : sheet.outcomes) {
-        out.number(sheet.through - reported.index, distance_order);
-        out.flag(reported.outcome == Outcome::failed);
-    }
+    code_sheet(out, sheet, ceiling, sheet.outcomes.size());
 }
 
 ReceiptSheet read_sheet(BitReader& in, LogIndex ceiling, std::size_t outcomes_max) {
-    ReceiptSheet sheet{.first = in.number_up_to(log_index_max) + 1,
-                       .through = ceiling - in.number_up_to(ceiling, distance_order)};
-    sheet.outcomes.resize(in.number_up_to(outcomes_max));
-    for (EntryOutcome& reported : sheet.outcomes) {
-        reported.index = sheet.through - in.number_up_to(sheet.through, distance_order);
-        reported.outcome = in.flag() ? Outcome::failed : Outcome::done;
-    }
+    ReceiptSheet sheet;
+    code_sheet(in, sheet, ceiling, outcomes_max);
     return sheet;
 }
 
 void write_statement(BitWriter& out, const ReceiptSheet& sheet, LogIndex ceiling) {
-    write_sheet(out, sheet, ceiling);
-    out.bits(static_cast<std::uint64_t>(sheet.installation), installation_nonce_bits);
-    out.bits(static_cast<std::uint64_t>(sheet.boot), boot_tag_bits);
-    out.bits(static_cast<std::uint64_t>(sheet.mark), log_mark_bits);
-    out.flag(sheet.state.has_value());
-    if (sheet.state) {
-        write_short_text(out, sheet.state->text);
-        out.number(static_cast<std::uint64_t>(sheet.state->at), stamp_order);
-    }
+    code_statement(out, sheet, ceiling);
 }
 
 ReceiptSheet read_statement(BitReader& in, LogIndex ceiling) {
-    ReceiptSheet sheet = read_sheet(in, ceiling, sheet_outcomes_max);
-    sheet.installation = static_cast<InstallationNonce>(in.bits(installation_nonce_bits));
-    sheet.boot = static_cast<BootTag>(in.bits(boot_tag_bits));
-    sheet.mark = static_cast<LogMark>(in.bits(log_mark_bits));
-    if (in.flag()) {
-        sheet.state = {read_short_text(in), static_cast<Stamp>(in.number_up_to(stamp_max, stamp_order))};
-    }
+    ReceiptSheet sheet;
+    code_statement(in, sheet, ceiling);
     return sheet;
 }
 

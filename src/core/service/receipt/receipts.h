@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/service/receipt/failure_reminder.h"
+#include "core/service/receipt/late_starters.h"
 #include "core/service/receipt/own_commands.h"
 #include "core/service/receipt/receipt_desk.h"
 #include "core/service/receipt/receipt_writer.h"
@@ -20,6 +20,8 @@ public:
         std::function<Freshness(Instant, const Entry&)> freshness;
         std::function<bool()> is_caught_up;
         Pace pace;
+        LateStarters::Reader read;
+        const Incidents& incidents;
     };
 
     Receipts(Host host, const Records& records, Seed seed);
@@ -30,13 +32,14 @@ public:
     void start(Instant now, std::optional<ReceiptDesk::Host> desk);
 
     void on_log_changed(Instant now);
-    void enter_history(ViewNumber history) { board_.enter_history(history); }
+    void enter_history() { board_.clear(); }
     void hear(Instant now, const Notice& notice);
     void hear(const TargetReceipt& receipt);
     void on_timer(Instant now);
     [[nodiscard]] std::optional<Instant> next_deadline() const;
     // A command of this console may now be waiting for a receipt.
     void watch(Instant now);
+    // Call it about once a second.
     void follow_disputes(Stamp since);
 
     [[nodiscard]] ReceiptWriter& writer() { return writer_; }
@@ -55,7 +58,7 @@ private:
     ReceiptWriter writer_;
     OwnCommands own_commands_;
     std::optional<ReceiptDesk> desk_;
-    std::optional<FailureReminder> reminder_;  // with the desk
+    LateStarters late_starters_;
 };
 
 }  // namespace emberline

@@ -39,11 +39,10 @@ std::optional<std::string> complete_address(Submission& submission, const Roster
     if (!submission.subject.empty() && plain_name(submission.subject).empty()) {
         return "the subject has no letter or digit";
     }
-    submission.former_zone = other_spelling(submission.zone, plain_name(submission.zone));
     submission.former_subject = other_spelling(submission.subject, subject_name(submission.subject));
     submission.subject = subject_name(submission.subject);
     submission.quiet_zones.clear();
-    if (!submission.passed_marks && !submission.keeps_roster_number) {
+    if (!submission.is_passed && !submission.keeps_roster_number) {
         submission.roster_number = roster.number();
     }
     if (!submission.zone.empty()) {

@@ -22,6 +22,7 @@ public:
         bool is_in_touch = false;              // it has caught up, and its order runs, with a console
         bool is_in_census = false;
         LogIndex tip = 0;
+        Duration stretch{};
     };
 
     Introduction(NodeId self, Role role, Disputes& disputes, GossipStore& gossip, const Records& records,

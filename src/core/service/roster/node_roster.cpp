@@ -1,8 +1,9 @@
 #include "core/service/roster/node_roster.h"
 
+#include "core/disk/records.h"
+#include "core/migrate/former_verdicts.h"
 #include "core/service/command/address.h"
 #include "core/service/command/command_body.h"
-#include "core/service/command/try_tag.h"
 
 namespace emberline {
 
@@ -13,10 +14,6 @@ constexpr NoticeKey revision_key{.topic = Topic::roster};
 
 bool has_condition_on_targets(const Entry& entry) {
     return entry.if_quiet_since && entry.subject.empty();
-}
-
-bool is_left_out(const Entry& entry, NodeId unit) {
-    return entry.zone && std::ranges::count(entry.zone->except, unit) > 0;
 }
 
 // Any other verdict says more than these.
@@ -43,18 +40,14 @@ NodeRoster::NodeRoster(const NodeConfig& config, const Recovered& recovered, Log
       watch_(recovered.records, log, chain_, writes, gossip),
       carried_(CarriedZones::open(config, recovered, log.state(), writes)) {
     watch_.note_key(config.orders.key_number);
-    if (const auto record = recovered.records.find(revision_record); record != recovered.records.end()) {
-        revision_ = BitReader{record->second}.number();
-    }
+    revision_ = number_at(recovered.records, revision_record, ~std::uint64_t{0}).value_or(0);
     note_revision(config.directory.revision);
 }
 
 void NodeRoster::note_revision(std::uint64_t revision) {
     if (revision > revision_) {
         revision_ = revision;
-        BitWriter out;
-        out.number(revision);
-        writes_.put(revision_record, std::move(out).take());
+        writes_.put(revision_record, number_record(revision));
     }
     if (revision_ > 0) {
         gossip_.post({revision_key, revision_});
@@ -79,11 +72,9 @@ void NodeRoster::hear(const Notice& notice) {
     watch_.step();
 }
 
-void NodeRoster::enter_history(ViewNumber history) {
-    if (history != chain_.history()) {
-        watch_.leave_history();
-        chain_.enter_history(history);
-    }
+void NodeRoster::enter_history() {
+    watch_.leave_history();
+    chain_.enter_history();
 }
 
 bool NodeRoster::can_tell(const Entry& entry) const {
@@ -99,20 +90,12 @@ bool NodeRoster::overrides(const Entry& entry) const {
     if (!depends_on_roster(entry) || (entry.zone && entry.passed_by.empty())) {
         return false;
     }
-    const auto was_in = [&](NodeId unit, LogIndex after, const auto& is_such) {
-        const LogIndex first = std::min(after, entry.index - 1) + 1;
-        return std::ranges::any_of(roster.recorded_zones(unit, first, entry.index), is_such, code_of);
-    };
-    const auto has_passed = [&](NameCode zone) { return std::ranges::count(entry.passed_by, zone) > 0; };
-    const auto is_unwatched = [&](NameCode zone) { return std::ranges::count(entry.quiet_zones, zone) == 0; };
-    // A new member of its zone may have had the urgent command through a founding zone. Unless a record has
-    // stated those, relays lack them, and all nodes assume the worst.
-    const auto may_follow_urgent = [&](NodeId unit) {
-        const LogIndex seen = std::min(roster.index_of(entry.roster_number), entry.index - 1);
-        const auto founding = roster.stated_founding_zones(unit, seen + 1, entry.index);
-        return was_in(unit, seen, has_passed) ||
-               (entry.zone && roster.was_amended(unit, entry.roster_number, entry.index) &&
-                (!founding || std::ranges::any_of(*founding, has_passed)));
+    const auto was_in_unwatched_zone = [&](NodeId unit) {
+        const LogIndex first = std::min(entry.if_quiet_since.value(), entry.index - 1) + 1;
+        const auto is_unwatched = [&](NameCode zone) {
+            return std::ranges::count(entry.quiet_zones, zone) == 0;
+        };
+        return std::ranges::any_of(roster.recorded_zones(unit, first, entry.index), is_unwatched, code_of);
     };
     const auto has_lost_name = [&](NodeId unit) {
         return roster.has_lost_name(unit, entry.roster_number, entry.index) ||
@@ -120,11 +103,11 @@ bool NodeRoster::overrides(const Entry& entry) const {
     };
     const auto has_changed = [&](NodeId unit) {
         return !is_left_out(entry, unit) &&
-               ((is_reached_by_name(entry, unit) && has_lost_name(unit)) || may_follow_urgent(unit) ||
-                (has_condition_on_targets(entry) && was_in(unit, *entry.if_quiet_since, is_unwatched)));
+               ((is_reached_by_name(entry, unit) && has_lost_name(unit)) ||
+                may_follow_urgent(roster, entry, unit) ||
+                (has_condition_on_targets(entry) && was_in_unwatched_zone(unit)));
     };
-    return std::ranges::any_of(entry.zone ? roster.members(entry.zone->name, entry.index) : entry.targets,
-                               has_changed);
+    return std::ranges::any_of(entry.zone ? roster.members(entry) : entry.targets, has_changed);
 }
 
 bool NodeRoster::has_stale_name(const Entry& entry) const {
@@ -132,30 +115,6 @@ bool NodeRoster::has_stale_name(const Entry& entry) const {
         return history().has_lost_name(unit, entry.roster_number, entry.index) ||
                history().holder(unit, entry.index).is_retired;
     });
-}
-
-// Relays lack the others' founding zones. Those gave the two no common target, so they matter only where the
-// later entry alone goes by a record. Unless that states them, any unit may have had the earlier one.
-std::optional<bool> NodeRoster::may_share_a_target(const Entry& earlier, const Entry& later) const {
-    if (watch_.may_lack_some()) {
-        return std::nullopt;
-    }
-    const RosterLog& roster = history();
-    const auto has_both = [&](NodeId unit) {
-        const LogIndex recorded_after = roster.zones_recorded_after(unit);
-        if (is_left_out(later, unit) || ((earlier.zone || later.zone) && later.index <= recorded_after)) {
-            return false;
-        }
-        if (earlier.zone && earlier.index <= recorded_after) {
-            const auto founding = roster.stated_founding_zones(unit, earlier.index, later.index);
-            return (later.zone || later.by_name) &&
-                   (!founding || (std::ranges::count(*founding, code_of(earlier.zone->name)) > 0 &&
-                                  !is_left_out(earlier, unit)));
-        }
-        return is_target(earlier, unit);
-    };
-    return std::ranges::any_of(later.zone ? roster.members(later.zone->name, later.index) : later.targets,
-                               has_both);
 }
 
 void NodeRoster::judge(Entry& entry) const {
@@ -198,8 +157,7 @@ bool NodeRoster::is_target(const Entry& entry, NodeId unit) const {
     }
     const CarriedZones* const carried = unit == config_.id ? carried_at(entry.index) : nullptr;
     return !is_left_out(entry, unit) &&
-           (carried != nullptr ? carried->covers(entry)
-                               : history().is_member(unit, entry.zone->name, entry.index));
+           (carried != nullptr ? carried->covers(entry) : history().is_member(unit, entry));
 }
 
 // A unit lists itself wherever it may be a member.
@@ -211,7 +169,8 @@ LogIndex NodeRoster::known_after(NodeId unit) const {
 }
 
 bool NodeRoster::doubts(const Entry& entry, NodeId unit) const {
-    return entry.zone && !is_left_out(entry, unit) && entry.index <= known_after(unit);
+    return entry.zone && !is_left_out(entry, unit) &&
+           indexes_of_membership(entry).back() <= known_after(unit);
 }
 
 std::vector<std::string> NodeRoster::zones_of(NodeId unit) const {

@@ -1,8 +1,8 @@
 // One node's roster, and what it makes of each entry: docs/maintainers/roster.md.
 #pragma once
 
+#include "core/migrate/carried_zones.h"
 #include "core/service/admin/admin_watch.h"
-#include "core/service/roster/carried_zones.h"
 
 namespace emberline {
 
@@ -18,7 +18,7 @@ public:
     void on_entry(LogIndex index, const StoredEntry& entry);
     // Of Topic::unit_order or Topic::roster.
     void hear(const Notice& notice);
-    void enter_history(ViewNumber history);
+    void enter_history();
 
     [[nodiscard]] const RosterLog& history() const { return chain_.roster(); }
     [[nodiscard]] AdminChain& chain() { return chain_; }
@@ -37,8 +37,6 @@ public:
 
     // Of an entry by name: a target had lost its name before it, or was retired.
     [[nodiscard]] bool has_stale_name(const Entry& entry) const;
-    // Of two entries whose commands once had no common target. Nothing while this node may lack a record.
-    [[nodiscard]] std::optional<bool> may_share_a_target(const Entry& earlier, const Entry& later) const;
 
     [[nodiscard]] bool is_target(const Entry& entry, NodeId unit) const;
     // is_target() may be wrong of this entry, as at a relay, which is not told the others' founding zones.

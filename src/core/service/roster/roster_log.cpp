@@ -6,6 +6,7 @@
 #include "core/base/short_text.h"
 #include "core/service/admin/open_change.h"
 #include "core/service/command/address.h"
+#include "core/service/command/topics.h"
 
 namespace emberline {
 
@@ -260,6 +261,24 @@ std::set<NodeId> RosterLog::retired() const {
     return ids;
 }
 
+std::vector<NodeId> RosterLog::displaced_after(LogIndex index) const {
+    std::vector<NodeId> ids;
+    for (const auto& [id, history] : histories_) {
+        bool has_unit = !added_.contains(id);
+        bool is_displaced = false;
+        for (const Holder& next : history.holders) {
+            is_displaced =
+                is_displaced || (has_unit && next.since > index && (next.is_enrolled || next.is_retired));
+            // A retirement voids the id first, by the same record.
+            has_unit = next.key || (has_unit && !next.is_retired && next.since > index);
+        }
+        if (is_displaced) {
+            ids.push_back(id);
+        }
+    }
+    return ids;
+}
+
 std::vector<NodeId> RosterLog::units() const {
     std::vector<NodeId> ids;
     for (const auto& [id, history] : histories_) {
@@ -297,6 +316,35 @@ bool RosterLog::is_member(NodeId id, std::string_view zone, LogIndex index) cons
     return std::ranges::any_of(history_of(id).spells, [&](const Spell& spell) {
         return spell.lasts_at(index) && spell.zone == zone;
     });
+}
+
+std::vector<NodeId> RosterLog::members(const Entry& entry) const {
+    std::vector<NodeId> ids = members(entry.zone.value().name, entry.index);
+    std::erase_if(ids, [&](NodeId id) { return !is_member(id, entry); });
+    return ids;
+}
+
+bool RosterLog::is_member(NodeId id, const Entry& entry) const {
+    const auto [own, shown] = indexes_of_membership(entry);
+    const auto acts_at = [&](LogIndex index) {
+        return member_owes_report(label_at(id, index).kind, entry.topic);
+    };
+    const std::string& zone = entry.zone.value().name;
+    // A sender is shown only the members whose kinds have its topic.
+    return is_member(id, zone, own) &&
+           (shown == own || (is_member(id, zone, shown) && (acts_at(shown) || !acts_at(own))));
+}
+
+LogIndex RosterLog::complete_at(std::string_view zone) const {
+    LogIndex last = 0;
+    for (const auto& [id, history] : histories_) {
+        for (const Spell& spell : history.spells) {
+            if (spell.zone == zone) {
+                last = std::max(last, spell.through == end_of_log ? spell.after : spell.through);
+            }
+        }
+    }
+    return last + 1;
 }
 
 std::vector<std::string> RosterLog::zones(NodeId id, LogIndex first, LogIndex last) const {

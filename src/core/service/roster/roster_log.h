@@ -9,6 +9,8 @@
 
 namespace emberline {
 
+struct Entry;
+
 // The roster before any record. It is in the bundles, so a new mesh spends no air on it.
 struct FoundingRoster {
     Directory directory;
@@ -64,6 +66,8 @@ public:
     // Of the unit that has that bundle.
     [[nodiscard]] Standing standing_of(const NodeConfig& config, LogIndex index = end_of_log) const;
     [[nodiscard]] std::set<NodeId> retired() const;
+    // The ids whose units were retired or replaced by a record after that index. Rising.
+    [[nodiscard]] std::vector<NodeId> displaced_after(LogIndex index) const;
 
     // These speak of the present. A relay knows only itself, and the units that records have labelled.
     [[nodiscard]] const Directory& directory() const { return directory_; }  // with the retired
@@ -79,6 +83,11 @@ public:
     // A retired id is in no zone. A zone is spelled as in an entry.
     [[nodiscard]] std::vector<NodeId> members(std::string_view zone, LogIndex index = end_of_log) const;
     [[nodiscard]] bool is_member(NodeId id, std::string_view zone, LogIndex index) const;
+    // For an entry that is addressed to a zone.
+    [[nodiscard]] std::vector<NodeId> members(const Entry& entry) const;
+    [[nodiscard]] bool is_member(NodeId id, const Entry& entry) const;
+    // The first index at which the zone had all its present members.
+    [[nodiscard]] LogIndex complete_at(std::string_view zone) const;
     // Those that the unit was in at any of these indexes.
     [[nodiscard]] std::vector<std::string> zones(NodeId id, LogIndex first, LogIndex last) const;
     // Only those of them that a record gave it, which every node knows.

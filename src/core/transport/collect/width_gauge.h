@@ -1,8 +1,9 @@
 #pragma once
 
 #include <boost/container/flat_map.hpp>
+#include <span>
 
-#include "core/replica/order/order_feed.h"
+#include "core/base/types.h"
 
 namespace emberline {
 
@@ -18,13 +19,13 @@ public:
     };
 
     // It takes every target that a way is known to.
-    [[nodiscard]] Farthest measure(Stamp now, std::span<const Sample> samples);
+    [[nodiscard]] std::size_t measure(Stamp now, std::span<const Sample> samples);
 
 private:
     struct Spell {
         Stamp since = 0;
         std::size_t least = 0;
-        std::optional<std::size_t> least_before;
+        std::size_t least_before = 0;
     };
 
     boost::container::flat_map<NodeId, Spell> spells_;

@@ -16,7 +16,6 @@ constexpr Slot passing_slots = 40;
 constexpr Slot echo_slots = 4 * Slot{lane_count};
 
 constexpr int repeats_max = 2;
-constexpr int unsent_rows_max = 3;
 
 auto indexes_of(const Neighbours& neighbours) {
     return std::views::iota(NeighbourIndex{0}, neighbours.table().size());
@@ -25,14 +24,12 @@ auto indexes_of(const Neighbours& neighbours) {
 }  // namespace
 
 void FloodFront::note_row(Slot slot) {
-    unsent_rows_ = std::min(unsent_rows_max, (is_passing(slot) ? unsent_rows_ : 0) + 1);
     row_ = slot;
     sends_ = 0;
 }
 
 void FloodFront::note_sent(Slot slot) {
     sent_ = slot;
-    unsent_rows_ = std::max(0, unsent_rows_ - 1);
     sends_ = std::min(sends_, repeats_max) + 1;
 }
 

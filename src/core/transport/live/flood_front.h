@@ -21,8 +21,6 @@ public:
     void note_lost(Slot slot);
 
     [[nodiscard]] bool is_passing(Slot slot) const;
-    // Whether it has gained more rows than it has sent frames, as when one flood catches up with another.
-    [[nodiscard]] bool owes_row(Slot slot) const { return unsent_rows_ > 0 && is_passing(slot); }
     // Whether no data frame has gone out here for a turn of the lanes, so that no forwarder has one to send.
     [[nodiscard]] bool is_quiet(Slot slot) const;
     // Whether this node has sent the row, and may yet have to repeat it.
@@ -48,7 +46,6 @@ private:
     std::array<Slot, 2> carriers_{never, never};  // the last two, newest first
     Slot row_ = never;
     Slot sent_ = never;
-    int unsent_rows_ = 0;
     int sends_ = 0;  // since the row came
 };
 

@@ -6,7 +6,7 @@
 
 namespace emberline {
 
-// What live traffic may expect of collections just now.
+// What live traffic may expect of collections and sweeps just now.
 struct Outlook {
     // The age by which one should have made a message stable everywhere; nothing if they are not in use.
     std::optional<Duration> patience;
@@ -14,6 +14,9 @@ struct Outlook {
     // How long this node can do without the waiting messages. Later floods often mend a lack by then, for
     // free.
     Duration until_outcome{};
+    // In a wide field sweeps bring the watermarks instead, this often, unless they have ceased to come here.
+    Duration sweep_period{};
+    bool is_swept = false;
 };
 
 }  // namespace emberline

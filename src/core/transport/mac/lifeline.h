@@ -15,11 +15,8 @@ public:
     bool review(Instant now, const Neighbours& neighbours, bool knows_links);
 
     [[nodiscard]] NodeId supplier() const { return supplier_; }
-    // The faintest links have a hush apart, in which no other lifeline may drown them.
-    [[nodiscard]] std::size_t depth() const { return depth_; }
-    [[nodiscard]] bool hangs_at(std::size_t depth) const { return supplier_ != no_node && depth_ == depth; }
-    // Its own, and those that it passes on.
-    [[nodiscard]] Hushes hushes() const { return hushes_; }
+    // In hops: its own, or the widest that it passes on.
+    [[nodiscard]] int hush() const { return hush_; }
     // Its supplier is ahead, and seems not to know that it was named.
     [[nodiscard]] bool is_unanswered() const { return is_unanswered_; }
 
@@ -29,16 +26,12 @@ private:
     [[nodiscard]] const Neighbour* faint_leader(Instant now, const Neighbours& neighbours) const;
     [[nodiscard]] const Neighbour* choose_supplier(Instant now, const Neighbours& neighbours,
                                                    bool knows_links);
-    void size_hush(Instant now, const Neighbour& supplier, bool is_new);
 
     NodeId supplier_ = no_node;
     std::optional<Instant> behind_;  // when it last was
     int relapses_ = 0;
     int hops_ = 0;
-    int extra_hops_ = 0;
-    Instant drowned_since_;
-    std::size_t depth_ = 0;
-    Hushes hushes_{};
+    int hush_ = 0;
     bool is_unanswered_ = false;
 };
 

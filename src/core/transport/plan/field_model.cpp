@@ -4,6 +4,7 @@
 #include <map>
 #include <utility>
 
+#include "core/base/link_graph.h"
 #include "core/transport/mac/signal.h"
 
 namespace emberline {
@@ -67,38 +68,16 @@ void add_links(std::span<const SurveyedNode> survey, FieldModel& field) {
     }
 }
 
-// The nodes that readable links join to `start`, if it is not yet `seen`.
-std::vector<int> piece_around(const FieldModel& field, int start, std::vector<bool>& seen) {
-    std::vector<int> piece;
-    const auto reach = [&](int node) {
-        if (!seen[node]) {
-            seen[node] = true;
-            piece.push_back(node);
-        }
-    };
-    reach(start);
-    for (std::size_t next = 0; next < piece.size();) {
-        const FieldModel::Node& node = field.nodes[piece[next++]];
-        for (const int index : node.links_in) {
-            const FieldModel::Link& link = field.links[index];
-            if (link.gain >= FieldModel::capture) {
-                reach(link.from);
-            }
-        }
-    }
-    return piece;
-}
-
 void serve_largest_piece(FieldModel& field) {
-    std::vector<int> largest;
-    std::vector<bool> seen(field.nodes.size());
-    for (int node = 0; node < field.size(); ++node) {
-        if (auto piece = piece_around(field, node, seen); piece.size() > largest.size()) {
-            largest = std::move(piece);
+    std::vector<GraphEdge> readable;
+    for (const FieldModel::Link& link : field.links) {
+        if (link.gain >= FieldModel::capture) {
+            readable.emplace_back(link.from, link.to);
         }
     }
-    for (const int node : largest) {
-        field.nodes[node].is_served = true;
+    const std::vector<bool> in_largest = find_pieces(field.nodes.size(), readable).in_largest;
+    for (int node = 0; node < field.size(); ++node) {
+        field.nodes[node].is_served = in_largest[node];
     }
 }
 

@@ -4,31 +4,12 @@
 #include <span>
 #include <vector>
 
-#include "core/wire/hello.h"
+#include "core/wire/survey.h"
 
 namespace emberline {
 
 // The share that a link is taken to deliver, of the frames that do not collide.
 inline constexpr float usual_delivery = 0.7F;
-
-struct SurveyedLink {
-    NodeId from{};
-    float signal_db = 0;  // over the noise
-    bool operator==(const SurveyedLink&) const = default;
-};
-
-// One node's answer to a survey.
-struct SurveyedNode {
-    NodeId id{};
-    bool is_console = false;
-    bool is_forwarder = false;
-    bool is_voter = false;
-    bool is_beside_a_crowd = false;
-    SlotSet barred = 0;  // it may neither take nor drop these
-    SlotSet fixed = 0;   // those of them that it owns
-    std::vector<SurveyedLink> links;
-    bool operator==(const SurveyedNode&) const = default;
-};
 
 // Nodes and links are named by their places in the model. Powers are multiples of the noise.
 struct FieldModel {

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "core/transport/plan/survey_codec.h"
+#include "core/wire/survey.h"
 
 namespace emberline {
 

@@ -16,20 +16,6 @@ const Cuts::Cut& narrowest(const Cuts& cuts) {
     return *std::ranges::min_element(cuts.all(), {}, &Cuts::Cut::rate);
 }
 
-bool supplies(const FieldModel& field, const Coverage& coverage, int sender, const NodeSet& set) {
-    return std::ranges::any_of(field.nodes[sender].paths, [&](const FieldModel::Path& path) {
-        if (path.link == FieldModel::no_link || !std::ranges::binary_search(set, path.to)) {
-            return false;
-        }
-        for (int slot = 0; slot < cycle_slots; ++slot) {
-            if (coverage.chance(path.link, slot) > 0) {
-                return true;
-            }
-        }
-        return false;
-    });
-}
-
 }  // namespace
 
 Rating rate_schedule(const FieldModel& field, std::span<const SlotSet> slots, std::uint64_t work_max) {
@@ -63,12 +49,8 @@ Rating rate_schedule(const FieldModel& field, std::span<const SlotSet> slots, st
     }
     const Cuts::Cut& cut = narrowest(cuts);
     rating.rate = cut.rate() * cycles_per_s;
-    for (int node = 0; node < field.size(); ++node) {
-        if (std::ranges::binary_search(cut.members, node)) {
-            rating.behind.push_back(field.nodes[node].id);
-        } else if (supplies(field, coverage, node, cut.members)) {
-            rating.suppliers.push_back(field.nodes[node].id);
-        }
+    for (const int node : cut.members) {
+        rating.behind.push_back(field.nodes[node].id);
     }
     rating.work += cuts.work();
     return rating;

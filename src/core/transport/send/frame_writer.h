@@ -33,7 +33,7 @@ public:
         live_.note_own_frame();
         return head;
     }
-    [[nodiscard]] BitWriter begin(FrameHead head) {
+    [[nodiscard]] BitWriter begin(const FrameHead& head) {
         BitWriter out;
         write_head(out, complete(head));
         return out;

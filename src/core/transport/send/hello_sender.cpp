@@ -7,7 +7,10 @@ namespace {
 // Links leave this much to the watermarks, which are the last to go in.
 constexpr std::size_t watermarks_bytes_min = 6;
 constexpr std::size_t hello_bytes_min = 10;  // with no link
+constexpr std::size_t rider_bytes_max = 72;  // which leaves room for the links of twenty neighbours
+constexpr std::size_t rider_head_bytes_max = 10;
 constexpr unsigned stray_delay_steps = 4;
+constexpr unsigned stranded_delay_steps = 2;
 // Repair can press for a long time, and leases would run out. A claimant's hello never waits: its slots are
 // few, and nothing reaches it until its claim is heard.
 constexpr int hello_patience = 4;
@@ -19,10 +22,9 @@ constexpr Duration hail_gap = std::chrono::milliseconds{120};
 
 HelloSender::HelloSender(const TransportContext& context, FrameWriter& frames, Presence& presence,
                          SavedSchedule& saved_schedule, Live& live, Routes& routes, ForkWatch& forks,
-                         PlanKeeper& plan, Surveyor& surveyor, Seed seed)
+                         PlanKeeper& plan, Seed seed)
     : forks_(forks),
       plan_keeper_(plan),
-      surveyor_(surveyor),
       riders_(context.hellos),
       frames_(frames),
       neighbours_(frames.link().neighbours()),
@@ -65,12 +67,31 @@ std::optional<Bid> HelloSender::offer(const Turn& turn) {
 }
 
 Send HelloSender::stray(const Turn& turn) {
-    // A guest gives way to the slot's owner.
-    const unsigned least = presence_.is_guest() ? 1 : 0;
+    // Under load many come to a meeting, and they give way to a stranded node. So does a guest to an owner.
+    const bool meets = Presence::next_meeting(turn.slot) == turn.slot;
+    if (meets && presence_.is_stranded()) {
+        return write(turn, random_.below(stranded_delay_steps));
+    }
+    const unsigned least = meets ? stranded_delay_steps : static_cast<unsigned>(presence_.is_guest());
     return write(turn, least + random_.below(stray_delay_steps - least));
 }
 
+Send HelloSender::write_alone(const Turn& turn, unsigned delay_steps, ByteView rider) {
+    const Origin origin = frames_.origin_across_views(turn.slot);
+    while (delay_steps > 0 && rider.size() + rider_head_bytes_max > bytes_max_after(origin, delay_steps)) {
+        --delay_steps;
+    }
+    BitWriter out = frames_.begin({FrameKind::rider, delay_steps});
+    out.blob(rider);
+    presence_.end_hurry();
+    return {frames_.link().seal(origin, delay_steps, out.bytes(), true), Purpose::hello};
+}
+
 Send HelloSender::write(const Turn& turn, unsigned delay_steps) {
+    const Bytes rider = riders_.rider(turn.now, frames_.link().clock().slot_at(turn.now));
+    if (rider.size() > rider_bytes_max) {
+        return write_alone(turn, delay_steps, rider);
+    }
     const Origin origin = frames_.origin_at(turn.slot);
     const std::size_t bytes_max = bytes_max_after(origin, delay_steps);
     BitWriter out = frames_.begin({FrameKind::hello, delay_steps});
@@ -78,7 +99,6 @@ Send HelloSender::write(const Turn& turn, unsigned delay_steps) {
     if (!presence_.is_settling()) {
         saved_schedule_.offer(turn.now, own, plan_keeper_.plan(), neighbours_);
     }
-    const Bytes rider = riders_.rider(turn.now, frames_.link().clock().slot_at(turn.now));
     Ways ways = routes_.announce();
     const Report report = live_.report(turn.now, origin.slot);
     const ForkWatch::Claim claim = forks_.claim(turn.now);
@@ -87,7 +107,6 @@ Send HelloSender::write(const Turn& turn, unsigned delay_steps) {
         write_ways(to, ways);
         write_claim(to, claim);
         write_plan_summary(to, plan_keeper_.plan().summary);
-        write_beacon(to, surveyor_.beacon());
     };
     const auto bytes_taken = [&] {
         BitWriter rest = out;
@@ -111,7 +130,6 @@ bool HelloSender::hear(Instant now, Incoming& frame) {
     const Ways ways = read_ways(frame.body);
     const ForkWatch::Claim claim = read_claim(frame.body);
     const PlanSummary plan = read_plan_summary(frame.body);
-    const std::optional<SurveyBeacon> beacon = read_beacon(frame.body);
     if (!frame.body.ok()) {
         return false;
     }
@@ -126,20 +144,19 @@ bool HelloSender::hear(Instant now, Incoming& frame) {
     plan_keeper_.hear(plan);
     presence_.hear_hello(neighbours_, frame.heard.index, hello);
     neighbours_.hear_hello(frame.heard.index, std::move(hello));
-    if (beacon) {
-        surveyor_.hear_beacon(now, frame.origin.slot, neighbours_.table()[frame.heard.index], *beacon);
-    }
-    const ViewNumber view = frames_.origin_at(frame.origin.slot).view;
-    const bool is_apart = are_of_two_histories(frame.origin.view, view);
-    // A census answer names an entry by its index. A node in view 0 has none yet.
-    if (!is_apart || std::min(frame.origin.view, view) == 0) {
-        riders_.hear_rider(now, frames_.link().clock().slot_at(now), frame.origin.node, frame.origin.boot,
-                           rider);
-    }
-    if (frame.origin.view == view) {
+    hear_rider(now, frame, rider);
+    if (frame.origin.view == frames_.origin_at(frame.origin.slot).view) {
         routes_.hear(frame.heard.index, ways);
     }
     return true;
+}
+
+bool HelloSender::hear_rider(Instant now, const Incoming& frame, ByteView rider) {
+    if (frame.body.ok()) {
+        riders_.hear_rider(now, frames_.link().clock().slot_at(now), frame.origin.node, frame.origin.boot,
+                           rider);
+    }
+    return frame.body.ok();
 }
 
 // Frames that it cannot open tell a node that has just booted that a mesh is running, so it asks the time.

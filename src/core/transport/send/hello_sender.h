@@ -2,7 +2,7 @@
 
 #include "core/transport/collect/routes.h"
 #include "core/transport/mac/saved_schedule.h"
-#include "core/transport/plan/surveyor.h"
+#include "core/transport/plan/plan_keeper.h"
 #include "core/transport/send/frame_writer.h"
 #include "core/transport/send/sender.h"
 #include "core/transport/sync/fork_watch.h"
@@ -14,7 +14,7 @@ class HelloSender final : public Sender {
 public:
     HelloSender(const TransportContext& context, FrameWriter& frames, Presence& presence,
                 SavedSchedule& saved_schedule, Live& live, Routes& routes, ForkWatch& forks, PlanKeeper& plan,
-                Surveyor& surveyor, Seed seed);
+                Seed seed);
 
     [[nodiscard]] std::optional<Slot> borrows_at(Instant now, Slot first) const override;
     [[nodiscard]] std::optional<Bid> offer(const Turn& turn) override;
@@ -24,14 +24,15 @@ public:
     [[nodiscard]] Send stray(const Turn& turn);
     // Reads up to the live news. False if it is malformed.
     [[nodiscard]] bool hear(Instant now, Incoming& frame);
+    bool hear_rider(Instant now, const Incoming& frame, ByteView rider);
     void on_discord(Instant now, Discord discord);
 
 private:
+    [[nodiscard]] Send write_alone(const Turn& turn, unsigned delay_steps, ByteView rider);
     [[nodiscard]] Send write(const Turn& turn, unsigned delay_steps);
 
     ForkWatch& forks_;
     PlanKeeper& plan_keeper_;
-    Surveyor& surveyor_;
     HelloFeed& riders_;
     FrameWriter& frames_;
     Neighbours& neighbours_;

@@ -10,7 +10,7 @@ KeySender::KeySender(const TransportContext& context, LinkLayer& link, Presence&
       link_(link),
       presence_(presence),
       answerer_(context.now, context.config, context.boot, link.keys()),
-      caller_(context.config, context.boot, context.order, link.keys()) {}
+      histories_(context.histories) {}
 
 void KeySender::hear_unopened(Instant now, ByteView frame) {
     const KeyAnswerer::News news = answerer_.hear_unopened(now, frame);
@@ -21,12 +21,9 @@ void KeySender::hear_unopened(Instant now, ByteView frame) {
     if (news != KeyAnswerer::News::none) {
         presence_.hurry_hello(now);
     }
-    caller_.hear_unopened(now, link_.clock().slot_at(now), frame);
-}
-
-void KeySender::hear_opened(Instant now, NodeId sender) {
-    answerer_.hear_opened(now, sender);
-    caller_.hear_opened(sender);
+    if (histories_ != nullptr) {
+        histories_->hear_unopened(now, frame);
+    }
 }
 
 std::optional<Slot> KeySender::borrows_at(Instant now, Slot /*first*/) const {
@@ -34,7 +31,7 @@ std::optional<Slot> KeySender::borrows_at(Instant now, Slot /*first*/) const {
     if (due) {
         due = std::max(*due, answerer_.quiet_until());
     }
-    if (const std::optional<Instant> call = caller_.call_due(now)) {
+    if (const std::optional<Instant> call = history_call_due(now)) {
         due = earliest({due, *call + cycle_slots * stamp_tick});
     }
     return due ? std::optional{link_.clock().slot_at(*due) + 2} : std::nullopt;
@@ -51,8 +48,8 @@ std::optional<Bid> KeySender::offer(const Turn& turn) {
     if (now >= answerer_.quiet_until() && is_due(due_by, answerer_.answer_due(now))) {
         return bid(turn, !turn.is_own(), [this, now, view] { return answerer_.answer(now, view, order_); });
     }
-    if (is_due(due_by, caller_.call_due(now))) {
-        return bid(turn, !turn.is_own(), [this, now] { return caller_.call(now); });
+    if (is_due(due_by, history_call_due(now))) {
+        return bid(turn, !turn.is_own(), [this, now] { return histories_->call(now); });
     }
     return std::nullopt;
 }

@@ -15,12 +15,13 @@ public:
                Seed seed);
 
     // The first slot from `first` on that may be this node's own.
-    [[nodiscard]] Slot next_own(Slot first) const;
+    [[nodiscard]] Slot next_own(Instant now, Slot first) const;
     [[nodiscard]] Access access(Instant now, Slot slot);
     // Those that it leaves to claimants, and to a door's outsiders.
     [[nodiscard]] SlotSet closed() const;
 
 private:
+    [[nodiscard]] Access claimants_access(Slot slot);
     [[nodiscard]] bool is_hushed(Slot slot) const;
     [[nodiscard]] bool is_hushed_for_me(Slot slot) const;
     [[nodiscard]] bool pools() const;

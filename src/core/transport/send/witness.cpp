@@ -21,15 +21,8 @@ constexpr Slot false_alarm_memory = 8s / stamp_tick;
 constexpr Slot post_caution = 4 * cycle_slots;
 // A console says hello more often, so it has driven out of range.
 constexpr Duration in_range_time = 10s;
-constexpr unsigned steps_per_frame = 4;
-// From further off, another way is likelier than a cut.
-constexpr unsigned distance_max = 9 * steps_per_frame;
-// So many frames of nearer forwarders must have failed to come.
-constexpr std::uint64_t missed_frames_min = 10;
-constexpr Stamp clock_lead_min = 16;
 
 constexpr unsigned source_index_order = 3;
-constexpr unsigned distance_bits = 6;
 constexpr unsigned age_order = 5;
 
 constexpr int console_answers = 3;
@@ -39,13 +32,8 @@ constexpr unsigned late_steps_max = 12;
 
 }  // namespace
 
-Witness::Witness(OrderFeed& order, FrameWriter& frames, const Live& live, const Routes& routes, Seed seed)
-    : order_(order),
-      frames_(frames),
-      neighbours_(frames.link().neighbours()),
-      live_(live),
-      routes_(routes),
-      random_(seed) {}
+Witness::Witness(OrderFeed& order, FrameWriter& frames, const Live& live, Seed seed)
+    : order_(order), frames_(frames), neighbours_(frames.link().neighbours()), live_(live), random_(seed) {}
 
 void Witness::follow_view() {
     if (std::exchange(view_, order_.membership().number) != order_.membership().number) {
@@ -56,16 +44,9 @@ void Witness::follow_view() {
 }
 
 const Neighbour* Witness::console_in_range(SourceIndex source_index) const {
-    const Neighbour* const console = neighbours_.find(console_at(source_index));
+    const NodeId id = console_at(source_index);
+    const Neighbour* const console = id != no_node ? neighbours_.find(id) : nullptr;
     return console != nullptr && tended_ - console->heard < in_range_time ? console : nullptr;
-}
-
-unsigned Witness::distance_to(SourceIndex source_index) const {
-    if (console_at(source_index) == neighbours_.self() || console_in_range(source_index) != nullptr) {
-        return 0;
-    }
-    return std::clamp(static_cast<unsigned>(steps_per_frame * routes_.distance_to_console(source_index)), 1U,
-                      distance_max + 1);
 }
 
 bool Witness::is_at_post(SourceIndex source_index) const {
@@ -85,43 +66,21 @@ Slot Witness::caution(Slot slot, SourceIndex source_index) const {
 
 void Witness::gather_signs(Instant now, Slot slot, SourceIndex source_index) {
     const Neighbour* const console = console_in_range(source_index);
-    const Instant heard =
-        console != nullptr ? console->heard : routes_.trail_to(source_index).heard.value_or(now);
     Inquiry& inquiry = watches_[source_index].inquiry;
-    inquiry.note_sign(slot - (now - heard) / stamp_tick);
+    // One that has gone out of range may be anywhere, and alive.
+    inquiry.note_sign(console != nullptr ? slot - (now - console->heard) / stamp_tick : slot);
     inquiry.note_sign(std::min(slot, order_.watermarks().sources[source_index].clock));
-}
-
-bool Witness::is_silence_telling(SourceIndex source_index) const {
-    // A follower may not hear the challenges.
-    if (const Neighbour* const console = console_in_range(source_index)) {
-        return console->hello && !console->is_follower();
-    }
-    // A node that lacks most clocks is on the wrong side of the cut itself.
-    const auto& sources = order_.watermarks().sources;
-    const auto is_ahead = [&](const Watermark& other) {
-        return other.clock > sources[source_index].clock + clock_lead_min;
-    };
-    return !neighbours_.is_mobile() &&
-           (live_.is_in_collections() ||
-            2 * std::ranges::count_if(sources, is_ahead) >= std::ssize(sources)) &&
-           routes_.trail_to(source_index).frames_missed >= missed_frames_min;
 }
 
 void Witness::suspect(Instant now, Slot slot, SourceIndex source_index, Slot patience) {
-    Inquiry& inquiry = watches_[source_index].inquiry;
-    const NodeId console = console_at(source_index);
-    inquiry.note_sign(std::min(slot, order_.watermarks().sources[source_index].clock));
-    const auto is_silent = [&] {
-        return slot >= inquiry.last_sign() + patience &&
-               slot >= inquiry.last_sign() + patience + caution(slot, source_index);
-    };
-    if (!may_judge_ || console == no_node || console == neighbours_.self() || !is_silent() ||
-        distance_to(source_index) > distance_max) {
+    const Neighbour* const console = console_in_range(source_index);
+    // A follower may not hear the challenges.
+    if (!may_judge_ || console == nullptr || !console->hello || console->is_follower()) {
         return;
     }
     gather_signs(now, slot, source_index);
-    if (is_silent() && is_silence_telling(source_index)) {
+    Inquiry& inquiry = watches_[source_index].inquiry;
+    if (slot >= inquiry.last_sign() + patience + caution(slot, source_index)) {
         inquiry.open(slot);
         busy_until_ = inquiry.is_open() ? slot + cycle_slots : busy_until_;
     }
@@ -137,10 +96,9 @@ void Witness::tend(Instant now, Slot slot, bool may_judge) {
         const bool is_awaited =
             waits && live_.buffer().newest_stamp() > order_.watermarks().sources[index].clock;
         since = is_awaited ? std::optional{since.value_or(slot)} : std::nullopt;
-        // Between collections a console is silent, but the forwarders on the way to it are not.
-        if (since && slot >= *since + awaited_time_min &&
-            (!live_.is_in_collections() || (distance_to(index) > 0))) {
-            suspect(now, slot, index, riding_patience);
+        // Between collections a console is silent.
+        if (since && slot >= *since + awaited_time_min && !live_.is_in_collections()) {
+            suspect(now, slot, index, riding_patience + live_.sweep_period() / stamp_tick);
         }
     }
 }
@@ -167,42 +125,28 @@ void Witness::pursue(Instant now, Slot slot, SourceIndex source_index) {
     }
     busy_until_ = slot + cycle_slots;
     gather_signs(now, slot, source_index);
-    const std::optional<Slot> since = watch.inquiry.take_verdict(slot);
-    if (!since) {
-        return;
-    }
-    // A console may have driven away from one or two nodes. And one that hears nobody would hear no answer.
-    const unsigned distance = distance_to(source_index);
-    if (distance == 0 ? watch.inquiry.is_seconded()
-                      : neighbours_.count_heard_since(now - (slot - *since) * stamp_tick) > 1) {
+    // A console may have driven away from one or two nodes.
+    if (const auto since = watch.inquiry.take_verdict(slot); since && watch.inquiry.is_seconded()) {
         // A denial is as slow to leave a post as to come from further off.
-        order_.report_absence(
-            source_index, *since,
-            std::max((distance + steps_per_frame - 1) / steps_per_frame, is_at_post(source_index) ? 1U : 0U));
+        order_.report_absence(source_index, *since, is_at_post(source_index) ? 1 : 0);
     }
 }
 
-void Witness::hear_challenge(Instant now, const Origin& origin, SourceIndex source_index, unsigned theirs) {
-    Watch& watch = watches_[source_index];
-    const unsigned ours = distance_to(source_index);
+void Witness::hear_challenge(Instant now, const Origin& origin, SourceIndex source_index) {
     const bool is_own = console_at(source_index) == neighbours_.self();
+    if (!is_own && console_in_range(source_index) == nullptr) {
+        return;
+    }
+    Watch& watch = watches_[source_index];
     gather_signs(now, origin.slot, source_index);
-    const bool vouches = is_own || (ours == 0 && watch.inquiry.is_fresh(origin.slot));
-    // One that is about as near may stand at the same rim.
-    const Routes::Trail trail = routes_.trail_to(source_index);
-    const bool leads_on = theirs > 0 && (ours + 1 < theirs || (ours <= theirs + 1 && trail.heard &&
-                                                               trail.frames_missed < missed_frames_min / 2));
-    if (vouches || leads_on) {
+    if (is_own || watch.inquiry.is_fresh(origin.slot)) {
         watch.answers_owed = is_own ? console_answers : 1;
         watch.challenged_at = origin.slot;
-        watch.vouches = vouches;
         busy_until_ = origin.slot + cycle_slots;
-    } else if (ours == 0) {
+    } else {
         suspect(now, origin.slot, source_index, Inquiry::fresh_time);
     }
-    if ((ours == 0) == (theirs == 0)) {
-        watch.inquiry.hear_challenge(origin.slot, origin.node);
-    }
+    watch.inquiry.hear_challenge(origin.slot, origin.node);
 }
 
 bool Witness::hear(Instant now, const Incoming& frame) {
@@ -213,22 +157,18 @@ bool Witness::hear(Instant now, const Incoming& frame) {
     follow_view();
     const auto source_index = static_cast<SourceIndex>(in.number_up_to(consoles_max - 1, source_index_order));
     const bool is_answer = in.flag();
-    const bool vouches = is_answer && in.flag();
-    const auto age = static_cast<Slot>(vouches ? in.number_up_to(2 * cycle_slots, age_order) : 0);
-    const auto theirs = static_cast<unsigned>(is_answer ? 0 : in.bits(distance_bits));
+    const auto age = static_cast<Slot>(is_answer ? in.number_up_to(2 * cycle_slots, age_order) : 0);
     if (!in.ok() || frame.origin.view != view_ || source_index >= watches_.size() ||
         console_at(source_index) == no_node) {
         return true;
     }
     Watch& watch = watches_[source_index];
     if (!is_answer) {
-        hear_challenge(now, frame.origin, source_index, theirs);
+        hear_challenge(now, frame.origin, source_index);
         return true;
     }
-    if (vouches || distance_to(source_index) > 0) {
-        watch.inquiry.note_sign(frame.origin.slot - age);
-    }
-    if (console_at(source_index) != neighbours_.self() && (vouches || !watch.vouches)) {
+    watch.inquiry.note_sign(frame.origin.slot - age);
+    if (console_at(source_index) != neighbours_.self()) {
         watch.answers_owed = 0;
     }
     return true;
@@ -269,16 +209,12 @@ Send Witness::write(const Turn& turn, SourceIndex source_index) {
     out.flag(watch.owes_answer(turn.slot));
     if (watch.owes_answer(turn.slot)) {
         --watch.answers_owed;
-        out.flag(watch.vouches);
-        if (watch.vouches) {
-            const bool is_own = console_at(source_index) == neighbours_.self();
-            const Slot age =
-                is_own ? 0 : std::clamp<Slot>(turn.slot - watch.inquiry.last_sign(), 0, 2 * cycle_slots);
-            out.number(static_cast<std::uint64_t>(age), age_order);
-        }
+        const bool is_own = console_at(source_index) == neighbours_.self();
+        const Slot age =
+            is_own ? 0 : std::clamp<Slot>(turn.slot - watch.inquiry.last_sign(), 0, 2 * cycle_slots);
+        out.number(static_cast<std::uint64_t>(age), age_order);
     } else {
         watch.inquiry.on_challenged(turn.slot);
-        out.bits(distance_to(source_index), distance_bits);
     }
     return sensing(
         {frames_.link().seal(frames_.origin_at(turn.slot), steps, out.bytes(), true), Purpose::request},

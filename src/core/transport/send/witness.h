@@ -1,17 +1,16 @@
 #pragma once
 
-#include "core/transport/collect/routes.h"
 #include "core/transport/live/inquiry.h"
 #include "core/transport/send/frame_writer.h"
 #include "core/transport/send/sender.h"
 
 namespace emberline {
 
-// Notices that the way to a console ends here while the order waits for its clock: beside a console that has
-// died, or at the rim of a cut. It then opens an inquiry, and reports the console if nobody answers.
+// Notices that a console in range has fallen silent while the order waits for its clock. It then opens an
+// inquiry, and reports the console if nobody answers. Further off, a fade would look just like a death.
 class Witness final : public Sender {
 public:
-    Witness(OrderFeed& order, FrameWriter& frames, const Live& live, const Routes& routes, Seed seed);
+    Witness(OrderFeed& order, FrameWriter& frames, const Live& live, Seed seed);
 
     // Once in each of this node's own slots. Unless it `may_judge`, it only answers.
     void tend(Instant now, Slot slot, bool may_judge);
@@ -31,7 +30,6 @@ private:
         Inquiry inquiry;
         int answers_owed = 0;
         Slot challenged_at = 0;
-        bool vouches = false;  // for the console itself, and not only for the way to it
 
         [[nodiscard]] bool owes_answer(Slot slot) const {
             return answers_owed > 0 && slot <= challenged_at + cycle_slots;
@@ -43,23 +41,19 @@ private:
         return order_.membership().source_indexes[source_index];
     }
     [[nodiscard]] const Neighbour* console_in_range(SourceIndex source_index) const;
-    // In quarters of a frame, and 0 at the console or beside it.
-    [[nodiscard]] unsigned distance_to(SourceIndex source_index) const;
     [[nodiscard]] bool is_at_post(SourceIndex source_index) const;
     // On top of the usual patience.
     [[nodiscard]] Slot caution(Slot slot, SourceIndex source_index) const;
     void gather_signs(Instant now, Slot slot, SourceIndex source_index);
-    [[nodiscard]] bool is_silence_telling(SourceIndex source_index) const;
     void suspect(Instant now, Slot slot, SourceIndex source_index, Slot patience);
     void pursue(Instant now, Slot slot, SourceIndex source_index);
-    void hear_challenge(Instant now, const Origin& origin, SourceIndex source_index, unsigned theirs);
+    void hear_challenge(Instant now, const Origin& origin, SourceIndex source_index);
     [[nodiscard]] Send write(const Turn& turn, SourceIndex source_index);
 
     OrderFeed& order_;
     FrameWriter& frames_;
     const Neighbours& neighbours_;
     const Live& live_;
-    const Routes& routes_;
     Random random_;
     Instant tended_;
     bool may_judge_ = false;

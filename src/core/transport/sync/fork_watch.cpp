@@ -71,7 +71,6 @@ void ForkWatch::follow_order(Instant now, Stamp mesh_time) {
             worked_ = stamped;
         }
     }
-    order_.set_works(order_works(now));
     for (auto& [node, stray] : strays_) {
         watch(now, node, stray);
     }
@@ -178,19 +177,11 @@ bool ForkWatch::shares_view(const Origin& origin) const {
     return peer(origin.node).of_view == origin.boot;
 }
 
-// A node in view 0 has no history yet. Only the later of two histories can tell a drill's from its own past.
+// A node in view 0 has no history yet.
 bool ForkWatch::vouches_for(const Origin& origin) const {
     const Peer sender = peer(origin.node);
-    const Membership& view = order_.membership();
-    const bool is_of_a_drill = is_left_behind(origin.view, view.number) &&
-                               are_two_sittings(sender.sitting, sitting_at(view.sittings, sender.view));
-    return !shuns(origin.node) && !is_of_a_drill &&
-           (sender.of_view == origin.boot || sender.of_sitting == origin.boot || origin.view == 0 ||
-            is_left_behind(view.number, origin.view));
-}
-
-bool ForkWatch::is_apart(NodeId node) const {
-    return are_of_two_histories(peer(node).view, order_.membership().number);
+    return !shuns(origin.node) &&
+           (sender.of_view == origin.boot || sender.of_sitting == origin.boot || origin.view == 0);
 }
 
 bool ForkWatch::leads_here(const Origin& origin, std::uint64_t committed_messages) const {
@@ -302,26 +293,16 @@ void ForkWatch::compare_logs(Instant now, const Origin& origin, const Claim& cla
 void ForkWatch::hear_claim(Instant now, const Origin& origin, const Claim& claim) {
     Stray stray = known(origin.node);
     peers_[origin.node].view = origin.view;
-    peers_[origin.node].sitting = claim.sitting;
-    order_.hear_view_of(origin.node, origin.view);
     if (shares_sitting(origin, claim) && order_.membership().number > 0) {
         peers_[origin.node].of_sitting = origin.boot;
     }
     stray.tip = claim.tip.index;
     stray.has_same_voters = claim.objection && claim.objection->voters == hash_of_voters(order_.membership());
     stray.has_other_founding = are_two_foundings(claim.founding, order_.membership().lineage.founding);
-    // An order to go on says itself which side is the mesh, and whose logs lead there.
-    if (is_apart(origin.node)) {
-        stray.differs_at.reset();
-        stray.has_other_view = stray.has_other_sitting = false;
-    } else {
-        compare_logs(now, origin, claim, stray);
-        compare_sittings(origin, claim, stray);
-    }
+    compare_logs(now, origin, claim, stray);
+    compare_sittings(origin, claim, stray);
     const Duration theirs_works_for = claim.objection.value_or(Objection{}).works_for;
-    // After an order to go on, even one unit's order works, so that shows no majority of this node's voters.
-    const bool has_gone_on_apart = is_apart(origin.node) && are_of_two_histories(origin.view, 0);
-    stray.prevails_until = now + (has_gone_on_apart ? Duration{} : theirs_works_for);
+    stray.prevails_until = now + theirs_works_for;
     update(now, origin.node, stray);
     if (shuns(origin.node) && theirs_works_for > Duration{} && !order_works(now) && order_.start_over(now)) {
         strays_.clear();

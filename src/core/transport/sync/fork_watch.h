@@ -59,6 +59,7 @@ public:
 
     // This node's own has moved lately.
     [[nodiscard]] bool order_works(Instant now) const { return works_for(now) > Duration{}; }
+    [[nodiscard]] std::optional<Instant> worked() const { return worked_; }
     // Its order works, or it has just started and has yet to hear its neighbours and reach their view.
     [[nodiscard]] bool may_have_mesh_near(Instant now) const;
     // By the frame's own badge. With none, its sender's boot must have shown one of ours before.
@@ -67,8 +68,6 @@ public:
     [[nodiscard]] bool leads_here(const Origin& origin, std::uint64_t committed_messages) const;
     // Whether its sender's notices may be taken. A decision may in any case, since it names the view it ends.
     [[nodiscard]] bool vouches_for(const Origin& origin) const;
-    // By its last claim, an order to go on lies between the two.
-    [[nodiscard]] bool is_apart(NodeId node) const;
     [[nodiscard]] bool shuns(NodeId node) const { return strays_.contains(node); }
     // Those that were heard lately.
     [[nodiscard]] std::vector<NodeId> shunned() const;
@@ -78,7 +77,6 @@ private:
         std::optional<BootId> of_view;     // the last boot that was seen in a view of this node's
         std::optional<BootId> of_sitting;  // likewise
         ViewNumber view = 0;               // of its last claim
-        SittingName sitting{};             // likewise
     };
 
     struct Stray {

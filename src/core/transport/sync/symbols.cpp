@@ -1,17 +1,8 @@
 #include "core/transport/sync/symbols.h"
 
+#include "core/coding/fragment.h"
+
 namespace emberline {
-
-namespace {
-
-ByteView trimmed(ByteView bytes) {
-    while (!bytes.empty() && bytes.back() == 0) {
-        bytes = bytes.first(bytes.size() - 1);
-    }
-    return bytes;
-}
-
-}  // namespace
 
 std::size_t symbol_bits(const Combination& symbol, SymbolShape shape) {
     const std::size_t bytes = trimmed(symbol.symbol).size();

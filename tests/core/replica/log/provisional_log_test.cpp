@@ -24,7 +24,7 @@ protected:
     LogRig node;
 };
 
-TEST_F(ProvisionalLog, ItIsWholeButDeliversOnlyOnceTheOrderIsSeenToWork) {
+TEST_F(ProvisionalLog, IsWholeButDeliversOnlyOnceTheOrderIsSeenToWork) {
     follow(mesh);
     EXPECT_TRUE(node.log->is_whole());
     EXPECT_EQ(node.log->delivered(), 0U);
@@ -34,7 +34,7 @@ TEST_F(ProvisionalLog, ItIsWholeButDeliversOnlyOnceTheOrderIsSeenToWork) {
     EXPECT_EQ(node.delivered(), mesh.delivered());
 }
 
-TEST_F(ProvisionalLog, ItStartsOverWithAShorterHistory) {
+TEST_F(ProvisionalLog, StartsOverWithAShorterHistory) {
     follow(given_up);
     ASSERT_TRUE(node.log->is_provisional());
     node.log->start_over();
@@ -55,7 +55,7 @@ TEST_F(ProvisionalLog, WhatItFetchedBeforeALeapIsDeliveredOnlyIfItLeadsThere) {
     EXPECT_EQ(node.delivered(), mesh.delivered());
 }
 
-TEST_F(ProvisionalLog, AndIsNotFetchedAgainIfItDoes) {
+TEST_F(ProvisionalLog, WhatItFetchedBeforeALeapIsNotFetchedAgainIfItLeadsThere) {
     follow(mesh);
     mesh.grow_to(30);
     node.log->jump_to(mesh.log->tip());
@@ -103,7 +103,7 @@ TEST_F(ProvisionalLog, ALateStartThatIsTakenBackWaitsForTheOrdersAgain) {
     BitWriter answer;
     answer.bits(given_up.log->tip().hash, 64);
     answer.bits(orders.digest_through(end_of_log), 64);
-    watch.hear({AdminChain::key_in(0, {}), given_up.log->tip().index, std::move(answer).take()});
+    watch.hear({AdminChain::key_of({}), given_up.log->tip().index, std::move(answer).take()});
     watch.look();
     ASSERT_FALSE(watch.may_lack_some());
     node.log->start_over();
@@ -111,7 +111,7 @@ TEST_F(ProvisionalLog, ALateStartThatIsTakenBackWaitsForTheOrdersAgain) {
     EXPECT_TRUE(watch.may_lack_some());
 }
 
-TEST_F(ProvisionalLog, OneThatHasDeliveredAnEntryKeepsNothingBack) {
+TEST_F(ProvisionalLog, ALogThatHasDeliveredAnEntryKeepsNothingBack) {
     node.grow_to(1);
     EXPECT_FALSE(node.log->is_provisional());
     follow(mesh);

@@ -148,7 +148,6 @@ TEST(OrderCaps, EveryNumberOfSourcesIsReadAsItWasWritten) {
         const Decision decision = decode<Decision>(encode(written)).value();
         EXPECT_EQ(decision.counts, written.counts);
         EXPECT_EQ(decision.change.dropped, ends);
-        EXPECT_FALSE(decision.goes_on);
     }
 }
 

@@ -55,7 +55,7 @@ protected:
     }
 };
 
-TEST_F(OrderConsolesInRounds, OneThatTheOthersLeaveBehindIsDroppedSooner) {
+TEST_F(OrderConsolesInRounds, AConsoleThatTheOthersLeaveBehindIsDroppedSooner) {
     stall_during(5s);
     mesh.crash(1);
     EXPECT_LE(stall_during(15s), delay + 1s);
@@ -181,7 +181,7 @@ TEST_F(OrderConsoles, ASourceWhoseMessagesNeverArriveIsDropped) {
     EXPECT_LE(stall_during(12s), 8s);
 }
 
-TEST_F(OrderConsoles, OneThatIsDroppedAgainAndAgainStartsWithAFewOfItsCommands) {
+TEST_F(OrderConsoles, AConsoleThatIsDroppedAgainAndAgainStartsWithAFewOfItsCommands) {
     for (std::size_t node = 0; node < mesh.size(); ++node) {
         mesh[node].uptake.lost_source_index = 1;
     }
@@ -293,7 +293,7 @@ TEST_F(OrderConsoles, AConsoleThatKeepsRebootingStopsStallingTheRest) {
     EXPECT_TRUE(mesh.run_until_accepted(mesh.submit(1), 20s));
 }
 
-TEST_F(OrderConsoles, OneThatRebootsEveryFiveSecondsWithNothingToSendStallsTheRestOnce) {
+TEST_F(OrderConsoles, AConsoleThatRebootsEveryFiveSecondsWithNothingToSendStallsTheRestOnce) {
     stall_during(5s);
     for (int boot = 0; boot < 6; ++boot) {
         mesh.crash(1);
@@ -303,7 +303,7 @@ TEST_F(OrderConsoles, OneThatRebootsEveryFiveSecondsWithNothingToSendStallsTheRe
     EXPECT_TRUE(mesh.run_until_accepted(mesh.submit(1), 5s));
 }
 
-TEST_F(OrderConsoles, OneWhoseDiskTakesTwoSecondsStallsNobody) {
+TEST_F(OrderConsoles, AConsoleWhoseDiskTakesTwoSecondsStallsNobody) {
     mesh[1].sync_time = 2s;
     stall_during(5s);
     Serial last{};

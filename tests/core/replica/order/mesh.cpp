@@ -51,7 +51,7 @@ std::size_t Mesh::add_twin(std::size_t node, Disk disk) {
 void Mesh::order_to_go_on(std::size_t node, std::vector<NodeId> gone) {
     const OrderStatus stuck = status(node);
     const Bytes words = sign_admin_record(
-        authority, GoOnRecord{stuck.view, stuck.view_name, ++go_on_serial_, std::move(gone), id(node)});
+        authority, GoOnRecord{stuck.view, stuck.view_name, ++go_on_serial_, std::move(gone)});
     order(node).hear_notice(now_, {{Topic::go_on, no_node, stuck.view}, go_on_serial_, words});
 }
 

@@ -149,7 +149,7 @@ TEST_F(OrderPowerCuts, ThePromisesOfDeadBootsDoNotUseUpTheWaitForAConsole) {
     expect_no_loss();
 }
 
-TEST_F(OrderPowerCuts, NorDoThoseOfVotersThatWereCutOffMeanwhile) {
+TEST_F(OrderPowerCuts, ThePromisesOfVotersThatWereCutOffDoNotUseUpTheWaitForAConsole) {
     lose_a_command_of(post);
     switch_on(truck, end);
     mesh.run_for(6s);
@@ -174,7 +174,7 @@ TEST_F(OrderPowerCuts, TheVotersWaitForAConsoleThatIsNoSourceOfTheViewThatTheyRe
     expect_no_loss();
 }
 
-TEST_F(OrderPowerCuts, AndAsLongIfItWasAddedLater) {
+TEST_F(OrderPowerCuts, TheVotersWaitAsLongForAConsoleThatWasAddedLater) {
     mesh.add_console_by_order(truck);
     ASSERT_TRUE(mesh.run_until_admitted());
     mesh.order(truck).sign_off();

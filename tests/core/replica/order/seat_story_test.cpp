@@ -10,6 +10,7 @@ using testing::Contains;
 using testing::Each;
 using testing::IsEmpty;
 using testing::Not;
+using testing::UnorderedElementsAreArray;
 
 void switch_off(Mesh& mesh, std::size_t first, std::size_t past) {
     for (std::size_t node = first; node < past; ++node) {
@@ -100,6 +101,41 @@ TEST(OrderSeats, AVoterThatDiesAsEveryConsoleGoesOffIsReplacedWithinThreeMinutes
     }
 }
 
+// Two voters confirm a command that the other three never hear of, and then die too.
+void strand_a_command(Mesh& mesh) {
+    found(mesh);
+    switch_off(mesh, 3, 6);
+    mesh.submit(0);
+    mesh.run_for(2s);
+}
+
+TEST(OrderSeats, VotersThatDieAfterTheyHaveConfirmedAreMissingToo) {
+    Mesh mesh{{.nodes = 6, .consoles = 1, .founders = 6}, Seed{1}};
+    strand_a_command(mesh);
+    mesh.run_for(3min);
+    EXPECT_THAT(mesh.status(0).voters_lost, UnorderedElementsAreArray(ids(3, 6)));
+    switch_off(mesh, 1, 3);
+    mesh.run_for(2min);
+    EXPECT_THAT(mesh.status(0).voters_lost, UnorderedElementsAreArray(ids(1, 6)));
+}
+
+TEST(OrderSeats, AVoterNamesThoseThatDiedAfterTheyHadConfirmedThoughNoSourceIsLeft) {
+    for (const bool has_frozen : {false, true}) {
+        Mesh mesh{{.nodes = 6, .consoles = 1, .founders = 6}, Seed{1}};
+        strand_a_command(mesh);
+        if (has_frozen) {
+            mesh.crash(2);
+            mesh.boot(2);
+            mesh.run_for(600ms);
+        }
+        switch_off(mesh, 0, 2);
+        mesh.run_for(2min);
+        EXPECT_THAT(mesh.status(2).voters_lost,
+                    testing::AllOf(testing::SizeIs(5), Not(Contains(Mesh::id(2)))))
+            << has_frozen;
+    }
+}
+
 ViewNumber views_while_a_consoles_boots_keep_dying(bool is_wiped) {
     Mesh mesh{{.nodes = 11, .consoles = 2, .founders = 9}, Seed{1}};
     found(mesh);
@@ -126,7 +162,7 @@ TEST(OrderSeats, AConsoleWhoseBootsDieBeforeTheyAreAdmittedIsMadeToWait) {
     EXPECT_LE(views_while_a_consoles_boots_keep_dying(false), 4U);
 }
 
-TEST(OrderSeats, SoIsOneThatIsWipedAtEveryBoot) {
+TEST(OrderSeats, AConsoleThatIsWipedAtEveryBootIsMadeToWait) {
     EXPECT_LE(views_while_a_consoles_boots_keep_dying(true), 4U);
 }
 
@@ -151,7 +187,7 @@ TEST(OrderSeats, AConsoleThatSignsOffWhileItAsksIsNoSourceOnceItMayBeSwitchedOff
     }
 }
 
-TEST(OrderSeats, VotersThatReturnVoidAnOrderWhoseStandInIsSilent) {
+TEST(OrderSeats, VotersThatReturnResumeIfNoHistoryHasBegun) {
     for (const bool have_restarted : {true, false}) {
         Mesh mesh{{.nodes = 12, .consoles = 1, .founders = 9}, Seed{1}};
         found(mesh);
@@ -189,7 +225,7 @@ TEST(OrderSeats, AConsoleThatSignsOffKnowsWhetherItsVoteIsNeeded) {
     }
 }
 
-TEST(OrderSeats, EvenIfAnotherVoterHasOnlyJustDied) {
+TEST(OrderSeats, AConsoleKnowsThatItsVoteIsNeededIfAnotherVoterHasOnlyJustDied) {
     Mesh mesh{{.nodes = 3, .consoles = 2, .founders = 3}, Seed{1}};
     found(mesh);
     mesh.crash(2);
@@ -198,7 +234,7 @@ TEST(OrderSeats, EvenIfAnotherVoterHasOnlyJustDied) {
     EXPECT_TRUE(mesh.status(1).is_vote_needed);
 }
 
-TEST(OrderSeats, OrIsAConsoleThatWasAddedLater) {
+TEST(OrderSeats, AConsoleKnowsWhetherItsVoteIsNeededBesideAConsoleThatWasAddedLater) {
     Mesh mesh{{.nodes = 4, .consoles = 3, .founders = 4}, Seed{1}};
     mesh.add_console_by_order(2);
     found(mesh);
@@ -218,7 +254,7 @@ TEST(OrderSeats, AnEmptySecondCopyOfOneOfTwoVotersStopsNothing) {
     EXPECT_TRUE(mesh.run_until_accepted(mesh.submit(0), 10s));
 }
 
-// The other mesh stands for voters that went through some views, and then burnt, before an order to go on.
+// The other mesh stands for voters that went through some views, which disks then forgot.
 class OrderHistories : public testing::Test {
 protected:
     void SetUp() override {
@@ -238,30 +274,6 @@ protected:
         return mesh.status(1).view != view;
     }
 
-    void go_on(int pending = 0) {
-        switch_off(mesh, 2, 4);
-        for (int command = 0; command < pending; ++command) {
-            mesh.submit(0);
-            mesh.run_for(1s);
-        }
-        mesh.order_to_go_on(1, ids(2, 4));
-        ASSERT_TRUE(mesh.run_until(60s, [&] { return mesh.status(1).voters.size() < 3; }));
-        ASSERT_TRUE(mesh.run_until_admitted());
-    }
-
-    void send_commands() {
-        for (int command = 0; command < 20; ++command) {
-            ASSERT_TRUE(mesh.run_until_accepted(mesh.submit(0), 20s));
-        }
-        mesh.run_for(2s);
-    }
-
-    bool takes_the_new_view() {
-        burnt.witness() = mesh.witness();
-        burnt.order(1).adopt(burnt.now(), mesh.order(1).checkpoint(false));
-        return burnt.status(1).view == mesh.status(1).view;
-    }
-
     static constexpr Shape shape{.nodes = 4, .consoles = 1, .founders = 3};
     Mesh burnt{shape, Seed{1}};
     Mesh mesh{shape, Seed{1}};
@@ -274,7 +286,7 @@ TEST_F(OrderHistories, ALaterViewWithAShorterLogIsNotAdopted) {
     EXPECT_THAT(mesh.status(1).alarms, Contains(Alarm::views_conflict));
 }
 
-TEST_F(OrderHistories, NorOnceTheMeshIsOnlyOneViewBehindIt) {
+TEST_F(OrderHistories, AShorterLogIsNotAdoptedOnceTheMeshIsOnlyOneViewBehindIt) {
     ASSERT_TRUE(mesh.run_until_accepted(mesh.submit(0), 10s));
     for (int shift = 0; shift < 2; ++shift) {
         mesh.order(0).sign_off();
@@ -289,67 +301,33 @@ TEST_F(OrderHistories, NorOnceTheMeshIsOnlyOneViewBehindIt) {
     EXPECT_THAT(mesh.status(1).alarms, Contains(Alarm::views_conflict));
 }
 
-TEST_F(OrderHistories, AfterAnOrderToGoOnALaterViewWithTheSameLogIsNotAdopted) {
-    go_on();
-    EXPECT_FALSE(takes_the_dead_view());
-    EXPECT_THAT(mesh.status(1).alarms, IsEmpty());
+TEST(OrderSeats, AnOrderToGoOnIsAWaiverOnlyIfMostVotersAnswerWithTheirDisks) {
+    for (const bool is_one_wiped : {false, true}) {
+        Mesh mesh{{.nodes = 12, .consoles = 1, .founders = 9}, Seed{1}};
+        found(mesh);
+        const ViewNumber view = mesh.status(0).view;
+        switch_off(mesh, 3, 12);
+        if (is_one_wiped) {
+            mesh[3].disk = {};
+        }
+        for (std::size_t voter = 3; voter < 8; ++voter) {
+            mesh.boot(voter);
+        }
+        const Serial command = mesh.submit(0);
+        mesh.order_to_go_on(0, ids(8, 12));
+        EXPECT_EQ(mesh.run_until_accepted(command, 3min), !is_one_wiped);
+        EXPECT_LT(mesh.status(0).view, view + (is_one_wiped ? 1 : 5));
+    }
 }
 
-TEST_F(OrderHistories, NorOneWithALongerLog) {
-    ASSERT_TRUE(burnt.run_until_accepted(burnt.submit(0), 10s));
-    burnt.run_for(2s);
-    go_on();
-    EXPECT_FALSE(takes_the_dead_view());
-    EXPECT_THAT(mesh.status(1).alarms, IsEmpty());
-}
-
-TEST_F(OrderHistories, AUnitOfTheDeadViewFollowsTheMeshIfItsLogWentNoFurther) {
-    go_on();
-    send_commands();
-    EXPECT_TRUE(takes_the_new_view());
-    EXPECT_THAT(burnt.status(1).alarms, IsEmpty());
-}
-
-TEST_F(OrderHistories, AndOtherwiseKeepsItsLogAndRaisesAnAlarm) {
-    ASSERT_TRUE(burnt.run_until_accepted(burnt.submit(0), 10s));
-    burnt.run_for(2s);
-    go_on();
-    send_commands();
-    EXPECT_FALSE(takes_the_new_view());
-    EXPECT_THAT(burnt.status(1).alarms, Contains(Alarm::views_conflict));
-}
-
-TEST_F(OrderHistories, ASecondOrderToGoOnKeepsOutWhatTheFirstDid) {
-    ASSERT_TRUE(burnt.run_until_accepted(burnt.submit(0), 10s));
-    burnt.run_for(2s);
-    go_on();
-    send_commands();
-    const ViewNumber view = mesh.status(1).view;
-    switch_off(mesh, 1, 2);
-    mesh.order_to_go_on(0, ids(1, 2));
-    ASSERT_TRUE(mesh.run_until(60s, [&] { return mesh.status(0).view > view + 1000; }));
-    burnt.witness() = mesh.witness();
-    burnt.order(1).adopt(burnt.now(), mesh.order(0).checkpoint(false));
-    EXPECT_NE(burnt.status(1).view, mesh.status(0).view);
-}
-
-TEST_F(OrderHistories, SoDoesOneWhoseLogIsShorterOnlyByWhatTheOrderToGoOnPutInOrder) {
-    ASSERT_TRUE(burnt.run_until_accepted(burnt.submit(0), 10s));
-    burnt.run_for(2s);
-    go_on(3);
-    send_commands();
-    EXPECT_FALSE(takes_the_new_view());
-    EXPECT_THAT(burnt.status(1).alarms, Contains(Alarm::views_conflict));
-}
-
-TEST_F(OrderHistories, AndOneWithAnotherLogOfTheSameLength) {
-    ASSERT_TRUE(burnt.run_until_accepted(burnt.submit(0), 10s));
-    burnt.run_for(2s);
-    burnt[1].host->tip_hash = 1;
-    go_on(1);
-    send_commands();
-    EXPECT_FALSE(takes_the_new_view());
-    EXPECT_THAT(burnt.status(1).alarms, Contains(Alarm::views_conflict));
+TEST(OrderSeats, TheLogStandsStillForAMinuteWhileAHistoryIsPrepared) {
+    Mesh mesh{{.nodes = 12, .consoles = 1, .founders = 9}, Seed{1}};
+    found(mesh);
+    mesh.order_to_go_on(1, ids(3, 12));
+    mesh.run_for(2s);
+    const Serial command = mesh.submit(0);
+    EXPECT_FALSE(mesh.run_until_accepted(command, 55s));
+    EXPECT_TRUE(mesh.run_until_accepted(command, 30s));
 }
 
 // Two consoles, and nine voters.

@@ -37,7 +37,7 @@ protected:
     Mesh mesh{{.nodes = 11, .consoles = 1, .founders = 9}, Seed{1}};
 };
 
-TEST_F(OrderWithAStolenRelay, OpenBugItCannotSplitTheLog) {
+TEST_F(OrderWithAStolenRelay, OpenBugTheThiefCannotSplitTheLog) {
     tell_the_gate(news_for_the_gate());
     ASSERT_EQ(mesh[gate].host->state().log.size(), 1U);
 
@@ -56,7 +56,7 @@ TEST_F(OrderWithAStolenRelay, OpenBugItCannotSplitTheLog) {
     expect_open_bug([&] { EXPECT_FALSE(is_split); });
 }
 
-TEST(LogWithAStolenRelay, ItCannotStopANodeWithAFalseHash) {
+TEST(LogWithAStolenRelay, TheThiefCannotStopANodeWithAFalseHash) {
     constexpr NodeId stolen{9};
     LogRig gate;
     gate.grow_to(5);

@@ -22,24 +22,11 @@ TEST(VoteSummary, AVoterThatHasNotSavedTheTallyIsNotSaidToHoldIt) {
     EXPECT_EQ(believed({50, 49, 80, 20, 30}, 50), (std::vector<Stamp>{50, 20, 50, 20, 20}));
 }
 
-TEST(VoteSummary, ItIsCommittedOnlyIfItsTallyIsStable) {
+TEST(VoteSummary, IsCommittedOnlyIfItsTallyIsStable) {
     testing::FakeNode sender{NodeId{2}};
     sender.known.stable = 49;
     EXPECT_FALSE(pack_votes(sender, {50, 7}).is_committed);
     EXPECT_TRUE(pack_votes(sender, {49, 7}).is_committed);
-}
-
-TEST(VoteSummary, ItGivesAnOlderTallyOnlyWhereItCanCountExactlyAndWithinTheView) {
-    testing::FakeNode sender{NodeId{2}};
-    sender.view.source_indexes = {NodeId{8}, NodeId{9}};
-    const Tally tally{1000, 30};
-    const Stamp earlier = tally.through - young_stamps;
-    sender.counts = {{tally.through, 5}};
-    EXPECT_FALSE(pack_votes(sender, tally).without_young());
-    sender.counts[earlier] = 3;
-    EXPECT_EQ(pack_votes(sender, tally).without_young(), (Tally{earlier, 26}));
-    sender.view.start = earlier;
-    EXPECT_FALSE(pack_votes(sender, tally).without_young());
 }
 
 RC_GTEST_PROP(VoteSummaryProperty, NoVoteIsForgedAndNoneOnTheTallyIsLost, (std::uint64_t seed)) {

@@ -8,7 +8,7 @@ namespace {
 using namespace std::chrono_literals;
 
 struct Surveyor {
-    explicit Surveyor(std::size_t nodes = 600, SavedWidth saved = {})
+    explicit Surveyor(std::size_t nodes = 600, std::uint64_t saved = 0)
         : config{.founders = {{NodeId{1}, BootId{1}}}, .nodes_at_founding = nodes},
           width{config, store, records, saved, now} {}
 
@@ -19,17 +19,17 @@ struct Surveyor {
         }
     }
     void measure(std::size_t hops) {
-        width.measure({hops, hops, true}, true);
+        width.measure(hops);
         pass(1s);
     }
     void hear(const Surveyor& other) {
         width.hear(other.store.notices().at(Width::key));
         pass(1s);
     }
-    SavedWidth saved() {
+    std::uint64_t saved() {
         const WriteBatch batch = writes.take_batch().value();
         const auto& [key, value] = *batch.records.begin();
-        return read_records({{key, value.value()}}, config).width;
+        return read_records({{key, value.value()}}, config).width_steps;
     }
 
     Instant now;
@@ -44,28 +44,38 @@ TEST(Width, AUsualFieldHasNoStretchAndNoNotice) {
     Surveyor node;
     node.measure(usual_hops);
     node.pass(1h);
-    EXPECT_EQ(node.width.stretch_at_most(), 0s);
+    node.width.raise_to(usual_hops);
+    node.pass(1h);
+    EXPECT_EQ(node.width.stretch(), 0s);
     EXPECT_TRUE(node.store.notices().empty());
-    EXPECT_EQ(Surveyor(600, node.saved()).width.stretch_at_most(), 0s);
 }
 
-TEST(Width, UntilItIsKnownOnlyTheNumberOfNodesBoundsIt) {
-    EXPECT_EQ(Surveyor{30}.width.stretch_at_most(), 0s);
+TEST(Width, AFloodRaisesItAtOnceAndThroughARestartButNotPastTheNumberOfNodes) {
     Surveyor node;
-    node.pass(5min);
-    EXPECT_GT(node.width.stretch_at_most(), 20s) << "no way leads to some voter";
-    node.measure(50);
-    node.pass(1min);
+    node.width.raise_to(60);
+    node.width.raise_to(114);
+    node.width.raise_to(50);
+    node.pass(1s);
+    EXPECT_EQ(node.width.hops(), 113);
+    EXPECT_EQ(Surveyor(600, node.saved()).width.hops(), 113);
 
-    Surveyor restarted{600, node.saved()};
-    EXPECT_EQ(restarted.width.hops(), 48);
-    EXPECT_GT(restarted.width.stretch_at_most(), 20s);
-    restarted.measure(50);
-    restarted.pass(3min);
-    EXPECT_EQ(restarted.width.stretch_at_most(), restarted.width.stretch());
+    Surveyor few{30};
+    few.width.raise_to(114);
+    few.pass(1s);
+    EXPECT_EQ(few.width.stretch(), 0s);
 }
 
-TEST(Width, ItLastsWhileAnyNodeMeasuresItAndThenFadesSlowly) {
+TEST(Width, WhatOnlyAFloodHasShownFadesAndTheNextFloodRaisesItAgain) {
+    Surveyor node;
+    node.width.raise_to(114);
+    node.pass(3h);
+    ASSERT_EQ(node.width.hops(), usual_hops);
+    node.width.raise_to(60);
+    node.pass(1s);
+    EXPECT_EQ(node.width.hops(), 58);
+}
+
+TEST(Width, LastsWhileAnyNodeMeasuresItAndThenFadesSlowly) {
     Surveyor end;
     Surveyor middle;
     end.measure(114);

@@ -8,6 +8,7 @@
 #include "core/support/log_rig.h"
 #include "core/wire/frame_cipher.h"
 #include "core/wire/key_answer.h"
+#include "core/wire/key_call.h"
 
 namespace emberline {
 namespace {
@@ -93,7 +94,7 @@ TEST_F(Orders, AnotherKeysOrderOrPageCountsForNothing) {
 }
 
 TEST_F(Orders, NoBitOfOneCanBeChanged) {
-    change({.replaced = {console}, .added = {{console, Role::console}}});
+    change({.revoked = {console}, .added = {{console, Role::console}}});
     for (Bytes order : open_orders(history)) {
         ASSERT_TRUE(read_order(order) && is_order_of(authority.public_key(), order));
         for (std::uint8_t& byte : order) {
@@ -114,7 +115,7 @@ TEST_F(Orders, ARevokedNodeGetsNoWrapAndAWrapOpensOnlyForItsHolderAndNumber) {
 }
 
 TEST_F(Orders, AReplacementsWrapDoesNotOpenForTheOldUnit) {
-    change({.replaced = {relay}, .added = {{relay, Role::relay}}});
+    change({.revoked = {relay}, .added = {{relay, Role::relay}}});
     keys.hear_answer({}, answer_with(1, relay, wrap_for_relay()));
     EXPECT_EQ(keys.number(), 0);
     EXPECT_TRUE(unwrap_key(authority.node_key(relay), 1, wrap_for_relay()));
@@ -141,7 +142,7 @@ TEST_F(Orders, AChangeTooLongForOneOrderTakesSeveralAndTheLargestMeshFitsItsPage
         roles[static_cast<NodeId>(id)] = Role::relay;
     }
     for (std::uint16_t id = 1; id <= 2 * order_voided_max + 1; ++id) {
-        what.replaced.push_back(NodeId{id});
+        what.revoked.push_back(NodeId{id});
         what.added[NodeId{id}] = id <= consoles_max ? Role::console : Role::relay;
     }
     change(what);
@@ -149,7 +150,7 @@ TEST_F(Orders, AChangeTooLongForOneOrderTakesSeveralAndTheLargestMeshFitsItsPage
         deliver(place + 1, history.orders[place]);
     }
     EXPECT_EQ(chain.count(), 8);
-    EXPECT_THAT(chain.voided(0), testing::SizeIs(what.replaced.size()));
+    EXPECT_THAT(chain.voided(0), testing::SizeIs(what.revoked.size()));
     EXPECT_THAT(chain.former_members(), testing::IsEmpty());
     EXPECT_EQ(read_order_as<KeyPage>(history.pages.back()).value().pages, key_pages_max);
 }
@@ -186,7 +187,7 @@ TEST_F(Orders, TwoCopiesOfARegisterMakeNeitherTheSameOrderNorTheSameKeys) {
     AdminHistory of_copy;
     constexpr NodeId spare{9};
     UnitChange what{
-        .replaced = {console}, .added = {{console, Role::console}, {spare, Role::console}}, .salt = 1};
+        .revoked = {console}, .added = {{console, Role::console}, {spare, Role::console}}, .salt = 1};
     auto roles_of_copy = roles;
     change(what);
     what.salt = ~AdminSalt{0};
@@ -204,7 +205,7 @@ TEST_F(Orders, ARestoredRegisterRevokesAgainWhatTheMeshNeverTook) {
     auto roles_of_copy = roles;
     constexpr NodeId spare{9};
     order_change(
-        {.replaced = {console}, .added = {{console, Role::console}, {spare, Role::console}}, .salt = 1}, copy,
+        {.revoked = {console}, .added = {{console, Role::console}, {spare, Role::console}}, .salt = 1}, copy,
         roles_of_copy, of_copy);
     change({.revoked = {relay}, .salt = 2});
     restore_orders(history.orders, 1, copy, roles_of_copy, of_copy, 3);
@@ -350,18 +351,82 @@ TEST_F(GroupedOrders, ManyScatteredLossesTakeSeveralPages) {
     EXPECT_TRUE(gets_key(bundle_of(NodeId{60'000})));
 }
 
-TEST(HistoryCall, IsReadOnlyInItsMeshAndOnlyUnchanged) {
-    const HistoryCall call{relay, ~AdminNumber{0}, ~ViewNumber{0}, ~KeyNumber{0}, true};
-    const Bytes frame = write_history_call(MeshId{1}, call);
-    EXPECT_EQ(read_history_call(MeshId{1}, frame), call);
-    EXPECT_FALSE(read_history_call(MeshId{2}, frame));
+TEST(KeyCall, IsReadOnlyInItsMeshAndOnlyUnchanged) {
+    const KeyCall call{relay, ~ViewNumber{0}, ~KeyNumber{0}, UINT16_MAX};
+    const Bytes frame = write_key_call(MeshId{1}, call);
+    EXPECT_EQ(read_key_call(MeshId{1}, frame), call);
+    EXPECT_FALSE(read_key_call(MeshId{2}, frame));
     EXPECT_FALSE(read_label(frame));
     EXPECT_FALSE(read_key_answer(frame));
     for (std::size_t bit = 0; bit < 8 * frame.size(); ++bit) {
         Bytes changed = frame;
         changed[bit / 8] ^= 1U << bit % 8;
-        EXPECT_FALSE(read_history_call(MeshId{1}, changed));
+        EXPECT_FALSE(read_key_call(MeshId{1}, changed));
     }
+}
+
+TEST_F(Orders, ANodeThatEntersAHistoryHandsOnASwapThatItKnewOnlyPastItsLog) {
+    enrol(other_console, Role::console, {}, 1, authority, roles, history);
+    const Bytes swap = history.enrolments.at(other_console);
+    GossipStore lost_sides;
+    AdminChain lost{config, {}, node.log->entry_store(), writes, lost_sides};
+    LogRig further;
+    further.grow_to(4);
+    further.append({.payload = swap});
+    lost.on_entry(5, further.log->entry_store().peek(5).value());
+    chain.hear(lost_sides.notices().begin()->second);
+    ASSERT_THAT(chain.handed_on(), testing::IsEmpty());
+    ASSERT_EQ(notices.notices().size(), 1U);
+
+    chain.enter_history();
+    EXPECT_THAT(chain.handed_on(), testing::ElementsAre(swap));
+    EXPECT_EQ(notices.notices().begin()->second.version, 0U);
+}
+
+TEST_F(Orders, ANodeThatHadItsKeyFromAnAnswerBeginsAHistoryOnlyWithThePages) {
+    change({.new_key = true});
+    keys.hear_answer({}, answer_with(1, relay, wrap_for_relay()));
+    ASSERT_EQ(keys.number(), 1U);
+    const std::uint32_t name = short_name_of_key(history.keys.at(1));
+    EXPECT_FALSE(keys.take_key(1, name, {}));
+    EXPECT_TRUE(keys.take_key(1, name, history.pages));
+    EXPECT_TRUE(keys.wrap_for(console));
+}
+
+TEST_F(Orders, AnIncidentBeginsOnlyAtTheIndexThatItsOwnAuthoritySignedFor) {
+    const Bytes record = sign_admin_record(authority.signing_key(), NewIncident{212});
+    EXPECT_TRUE(begins_incident(authority.public_key(), 213, record));
+    EXPECT_FALSE(begins_incident(authority.public_key(), 212, record));
+    EXPECT_FALSE(begins_incident(authority.public_key(), 214, record));
+    EXPECT_FALSE(begins_incident(Authority{{8}}.public_key(), 213, record));
+}
+
+TEST_F(Orders, TheLongestHistoryFitsItsBoundAndComesBackOnlyFromItsOwnAuthority) {
+    History longest{.serial = history_serial_max - 1,
+                    .base_index = 9000,
+                    .base_hash = ~LogHash{0},
+                    .count = 571,
+                    .roster = 600,
+                    .ends = std::vector<HistoryEnd>(history_ends_max, {~HistoryName{0}, 9000}),
+                    .first = relay,
+                    .boot = BootId{~std::uint64_t{0}},
+                    .key = 3,
+                    .key_name = 4,
+                    .orders = 5};
+    longest.signed_record = sign_admin_record(authority.signing_key(), longest);
+    longest.name = name_of_history(longest.signed_record);
+    EXPECT_LE(longest.signed_record.size(), history_bytes_max);
+    EXPECT_EQ(history_reader(authority.public_key())(longest.signed_record), longest);
+    EXPECT_FALSE(history_reader(Authority{{8}}.public_key())(longest.signed_record));
+}
+
+TEST(History, OutweighsAnEarlierOneByMostOfTheRosterOrByAsManyUnits) {
+    const History truck{.serial = 1, .count = 4, .roster = 600};
+    EXPECT_FALSE(outweighs(truck, History{}));
+    EXPECT_FALSE(outweighs({.count = 300, .roster = 600}, History{}));
+    EXPECT_TRUE(outweighs({.count = 301, .roster = 600}, History{}));
+    EXPECT_TRUE(outweighs({.count = 4, .roster = 600}, truck));
+    EXPECT_FALSE(outweighs({.count = 3, .roster = 600}, truck));
 }
 
 TEST(KeyNumber, CostsAFullLabelNothingAtFirstAndAnyFits) {

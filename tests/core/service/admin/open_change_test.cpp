@@ -53,14 +53,14 @@ TEST_F(HalfAChange, DoesNotComeIntoForceWithRevocationsAndCanBeMadeAgain) {
     EXPECT_EQ(roster.members("north").size(), units);
 }
 
-TEST_F(HalfAChange, NorWithARetirement) {
+TEST_F(HalfAChange, DoesNotComeIntoForceWithARetirement) {
     order_retirement(std::array{NodeId{1}}, 0, authority, roles, history,
                      {.units = {{NodeId{1}, "old gate"}}});
     expect_it_dropped();
     EXPECT_TRUE(roster.holder(NodeId{1}).is_retired);
 }
 
-TEST_F(HalfAChange, NorWithTheLongestRecord) {
+TEST_F(HalfAChange, DoesNotComeIntoForceWithTheLongestRecord) {
     UnitChange longest;
     for (std::size_t id = 1; id <= order_voided_max; ++id) {
         longest.revoked.push_back(static_cast<NodeId>(id));

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>
 
+#include <ranges>
+
 namespace emberline {
 namespace {
 
@@ -58,8 +60,7 @@ public:
 
 RC_GTEST_PROP(CensusCodec, EveryFieldComesBack, (std::uint64_t seed)) {
     Random random{Seed{seed}};
-    const std::array<CensusCall, 3> calls{
-        {{90'000, console}, {90'000, console, 80'000}, {90'000, console, 0, true}}};
+    const std::array<CensusCall, 2> calls{{{90'000, console}, {90'000, console, 80'000}}};
     CensusPiggyback rider{.call = calls.at(random.below(calls.size())),
                           .place = {2, census_level_max},
                           .forwarder = random.chance(0.5),
@@ -67,11 +68,17 @@ RC_GTEST_PROP(CensusCodec, EveryFieldComesBack, (std::uint64_t seed)) {
                           .has_more = random.chance(0.5),
                           .parent = gate,
                           .serial = static_cast<std::uint8_t>(seed),
+                          .detours = census_detours_max,
                           .acknowledgements = {{NodeId{65535}, 255}}};
     const std::array<std::optional<UnitReport>, 4> reports{
         std::nullopt, closed_at(100),
         UnitReport{.index = 9, .receipt = ReceiptState::done, .identity = {{3, InstallationNonce{65535}}}},
-        UnitReport{{}, 9, ReceiptState::failed, "jammed"}};
+        UnitReport{{.topics = {{"gate", true, true, 7, LogMark{5}, ReceiptState::failed, "iced"},
+                               {"siren", false, false, 9, {}, ReceiptState::failed, "jammed"},
+                               {"light"}}},
+                   9,
+                   ReceiptState::failed,
+                   "jammed"}};
     for (std::uint64_t left = random.below(40); left > 0; --left) {
         rider.answers[static_cast<NodeId>(1 + random.below(units_max))] =
             reports.at(random.below(reports.size()));
@@ -81,34 +88,54 @@ RC_GTEST_PROP(CensusCodec, EveryFieldComesBack, (std::uint64_t seed)) {
     RC_ASSERT(read_census_notice(census_notice(result)) == result);
 }
 
-RC_GTEST_PROP(CensusCodec, AnyReportOfLinksComesBackAndFitsAHello, (std::uint64_t seed)) {
+RC_GTEST_PROP(CensusCodec, AnyReportOfLinksComesBackAndFitsAFrame, (std::uint64_t seed)) {
     Random random{Seed{seed}};
-    UnitReport report{.identity = {{3, InstallationNonce{65535}}}, .hellos = {.said = tallied_hellos_max}};
-    for (std::uint64_t left = random.below(tallied_neighbours_max + 1); left > 0; --left) {
-        report.hellos.heard[static_cast<NodeId>(1 + random.below(units_max))] =
-            static_cast<std::uint8_t>(random.below(tallied_hellos_max + 1));
+    std::map<NodeId, SurveyedLink> links;
+    for (std::uint64_t left = random.below(neighbours_max + 1); left > 0; --left) {
+        const auto from = static_cast<NodeId>(1 + random.below(units_max));
+        links[from] = {from, static_cast<float>(random.below(32)), random.chance(0.5)};
     }
+    UnitReport report{
+        .identity = {{3, InstallationNonce{65535}}},
+        .links = {.id = gate, .is_voter = true, .is_crowded = true, .barred = 0xFF, .fixed = 3}};
+    std::ranges::copy(links | std::views::values, std::back_inserter(report.links.links));
     const CensusPiggyback rider{.call = {.at = 90'000, .caller = console, .only_links = true},
                                 .answers = {{gate, report}}};
     RC_ASSERT(decode_rider(encode_rider(rider)) == rider);
-    RC_ASSERT(encode_rider(rider).size() <= std::size_t{100});
+    RC_ASSERT(encode_rider(rider).size() <= census_rider_bytes_max);
+}
+
+TEST(Census, AReplacementDoesNotTakeTheOldUnitsAcknowledgementForItsOwn) {
+    CensusRig old{gate, Role::relay};
+    CensusRig replacement{gate, Role::relay};
+    replacement.config.incarnation.generation = 1;
+    const CensusCall call{old.time(), console};
+    old.hear(console, {.call = call});
+    replacement.hear(console, {.call = call});
+    const std::uint8_t olds = old.run_for(3s).back().serial;
+    const std::uint8_t own = replacement.run_for(3s).back().serial;
+    replacement.hear(console, {.call = call, .acknowledgements = {{gate, olds}}});
+    EXPECT_FALSE(replacement.run_for(3s).empty());
+    replacement.hear(console, {.call = call, .acknowledgements = {{gate, own}}});
+    EXPECT_TRUE(replacement.run_for(3s).empty());
 }
 
 TEST(LinkMap, AWeakLinkAConsoleOrASilentUnitIsNoSecondWay) {
     const auto id = [](int number) { return static_cast<NodeId>(number); };
     // A ring of 2, 3, 4 and 5, with console 1 in its middle. 5 and 2 barely hear each other.
-    LinkReports reports{{console, {}},
-                        {id(2), {10, {{console, 30}, {id(3), 7}, {id(5), 3}}}},
-                        {id(3), {10, {{id(2), 1}, {id(4), 7}}}},
-                        {id(4), {10, {{id(3), 7}, {id(5), 7}}}},
-                        {id(5), {10, {{console, 30}, {id(4), 7}, {id(2), 1}}}}};
+    std::vector<SurveyedNode> reports{{.id = console, .is_console = true, .links = {{id(5)}}},
+                                      {.id = id(2), .links = {{console}, {id(3)}, {id(5), 0, true}}},
+                                      {.id = id(3), .links = {{id(2), 0, true}, {id(4)}}},
+                                      {.id = id(4), .links = {{id(5)}}},
+                                      {.id = id(5)}};
     using testing::ElementsAre;
     using testing::Pair;
     EXPECT_THAT(map_links(reports, {}).weak, ElementsAre(Pair(id(2), id(5))));
     EXPECT_THAT(map_links(reports, {}).single_points, ElementsAre(Pair(id(3), 1), Pair(id(4), 1)));
     EXPECT_THAT(map_links(reports, {id(3)}).apart, ElementsAre(id(2)));
 
-    reports[id(2)].heard[gate] = reports[id(5)].heard[gate] = 1;
+    reports[1].links.push_back({gate});
+    reports[4].links.push_back({gate});
     EXPECT_THAT(map_links(reports, {}).single_points, testing::IsEmpty())
         << "only the gate's answer was lost";
     EXPECT_EQ(map_links(reports, {gate}).single_points.size(), 2U);
@@ -152,6 +179,7 @@ protected:
                             .place = {0, sender == child ? 3 : 2},
                             .parent = gate,
                             .serial = serial,
+                            .detours = detours,
                             .answers = answers});
     }
 
@@ -162,6 +190,7 @@ protected:
             for (CensusPiggyback& said : relay.run_for(50ms)) {
                 if (said.parent == taker) {
                     taken.merge(said.answers);
+                    detours = std::max(detours, said.detours + (taker == parent ? 0 : 1));
                     relay.hear(taker, {.call = call,
                                        .place = {0, taker == parent ? 1 : 2},
                                        .acknowledgements = {{gate, said.serial}}});
@@ -173,6 +202,7 @@ protected:
 
     CensusRig relay{gate, Role::relay};
     CensusCall call{relay.time(), console};
+    int detours = 0;  // as its neighbours count them
 };
 
 TEST_F(CensusRelay, ADetourCarriesAnyNumberOfBatches) {
@@ -202,6 +232,120 @@ TEST_F(CensusRelay, AChildThatRestartsMayUseASerialAgain) {
     EXPECT_TRUE(taken_by(parent, 20s).contains(NodeId{101}));
 }
 
+TEST_F(CensusRelay, ASecondCopyEndsHereUnlessADetourMayHaveBroughtItBack) {
+    const Answers answer{{NodeId{100}, std::nullopt}};
+    hand_over(child, 1, answer);
+    ASSERT_TRUE(taken_by(parent, 20s).contains(NodeId{100}));
+    hand_over(child, 2, answer);
+    EXPECT_THAT(taken_by(parent, 20s), testing::IsEmpty());
+    ++detours;
+    hand_over(child, 3, answer);
+    EXPECT_EQ(taken_by(parent, 20s), answer);
+}
+
+// Nodes in a row, each in reach of the next three either way. The first calls. Frames are lost, and never
+// collide.
+class Row {
+public:
+    static constexpr int size = 120;
+
+    explicit Row(Seed seed) : random_(seed), rounds_(size) { join(0); }
+
+    static NodeId id_at(int place) { return static_cast<NodeId>(place + 1); }
+
+    // Returns the frames sent.
+    int run_for(Duration time) {
+        int frames = 0;
+        for (const Instant end = now_ + time; now_ < end; now_ += 100ms) {
+            for (int place = 0; place < size; ++place) {
+                if (const auto said = rounds_[place] ? rounds_[place]->say(now_) : std::nullopt) {
+                    ++frames;
+                    send(place, *said);
+                }
+            }
+        }
+        return frames;
+    }
+
+    Answers gathered;
+    std::set<std::pair<int, int>> unheard;  // senders and listeners
+
+private:
+    void join(int place) {
+        rounds_[place].emplace(now_,
+                               CensusRound::Setting{.call = {1, id_at(0)},
+                                                    .self = id_at(place),
+                                                    .own = {{id_at(place), closed_at(9)}},
+                                                    .forwarder = true,
+                                                    .nodes = size,
+                                                    .width_hops = size / 2,
+                                                    .neighbours = 6},
+                               random_.split());
+    }
+
+    void send(int from, const CensusPiggyback& said) {
+        for (int to = std::max(0, from - 3); to < std::min(size, from + 4); ++to) {
+            if (to == from || unheard.contains({from, to}) || random_.chance(0.3)) {
+                continue;
+            }
+            if (!rounds_[to]) {
+                join(to);
+            }
+            rounds_[to]->hear(now_, id_at(from), said);
+            if (to == 0) {
+                rounds_[0]->stop_calling();  // it stands still
+                gathered.insert(said.answers.begin(), said.answers.end());
+            }
+        }
+    }
+
+    Random random_;
+    Instant now_;
+    std::vector<std::optional<CensusRound>> rounds_;
+};
+
+TEST(CensusRound, AlongALongRowEveryAnswerArrivesInAFewFramesAndThenAllAreSilent) {
+    constexpr int rows = 20;
+    int frames = 0;
+    for (std::uint64_t seed = 1; seed <= rows; ++seed) {
+        Row row{Seed{seed}};
+        frames += row.run_for(90s);
+        EXPECT_EQ(row.gathered.size(), Row::size - 1) << seed;
+        EXPECT_EQ(row.run_for(20s), 0) << seed;
+    }
+    EXPECT_LT(frames, 6 * Row::size * rows);
+}
+
+TEST(CensusRound, NoAnswerIsLostWhileLinksWorkOnlyOneWay) {
+    for (std::uint64_t seed = 1; seed <= 200; ++seed) {
+        Row row{Seed{seed}};
+        row.run_for(20s);
+        // Some nodes are heard by no nearer one, and so must hand their answers outwards.
+        for (int place = 5 + static_cast<int>(seed % 7); place + 4 < Row::size; place += 7) {
+            row.unheard.insert({{place, place - 1}, {place, place - 2}, {place, place - 3}});
+        }
+        row.run_for(3min);
+        const auto unheard = std::exchange(row.unheard, {});
+        row.run_for(4min);
+        for (int place = 1; place < Row::size; ++place) {
+            // Such a node may have given up its own answer.
+            ASSERT_TRUE(row.gathered.contains(Row::id_at(place)) || unheard.contains({place, place - 1}))
+                << seed;
+        }
+    }
+}
+
+TEST_F(CensusRelay, ABatchThatComesBackBeforeItsAcknowledgementIsNotLost) {
+    taken_by(peer, 20s);
+    const Answers answer{{NodeId{100}, std::nullopt}};
+    hand_over(child, 1, answer);
+    const std::uint8_t serial = relay.run_for(1s).back().serial;
+    ++detours;
+    hand_over(child, 2, answer);
+    relay.hear(peer, {.call = call, .place = {0, 2}, .acknowledgements = {{gate, serial}}});
+    EXPECT_EQ(taken_by(peer, 20s), answer);
+}
+
 TEST_F(CensusRelay, AnswersWithNoWayOutCircleEverMoreSlowlyAndAreNotLost) {
     hand_over(child, 1, {{child, closed_at(9)}});
     std::uint8_t circles = 0;
@@ -216,7 +360,7 @@ TEST_F(CensusRelay, AnswersWithNoWayOutCircleEverMoreSlowlyAndAreNotLost) {
     EXPECT_EQ(taken_by(parent, 2min)[child], closed_at(9));
 }
 
-TEST(Census, OneWhoseTimeRunsOutWhileAnswersComeCallsNobodySilent) {
+TEST(Census, ACensusWhoseTimeRunsOutWhileAnswersComeCallsNobodySilent) {
     CensusRig caller{console, Role::console};
     caller.census.want(caller.now, caller.time(), false);
     const CensusCall call = caller.run_for(1s).at(0).call;
@@ -231,7 +375,7 @@ TEST(Census, OneWhoseTimeRunsOutWhileAnswersComeCallsNobodySilent) {
     EXPECT_EQ(caller.census.status_of(NodeId{500}, caller.time()).heard, std::nullopt);
 }
 
-TEST(Census, ItGoesOnWhileANeighbourHandsOverWhatItHolds) {
+TEST(Census, ACensusGoesOnWhileANeighbourHandsOverWhatItHolds) {
     CensusRig caller{console, Role::console};
     caller.census.want(caller.now, caller.time(), false);
     CensusPiggyback batch{.call = caller.run_for(1s).at(0).call,
@@ -285,6 +429,19 @@ TEST(Census, OneForIdentitiesTellsAReaderNothingAndGivesWay) {
     EXPECT_EQ(caller.census.status_of(gate, caller.time()).heard, std::nullopt);
     caller.census.want(caller.now, caller.time(), false);
     EXPECT_FALSE(caller.run_for(1s).at(0).call.only_identities);
+}
+
+TEST(Census, ASurveyHoldsUpAWatcherButNobodyWhoWaitsAndIsCalledAgainAfterwards) {
+    CensusRig caller{console, Role::console};
+    caller.census.want_survey();
+    ASSERT_TRUE(caller.run_for(1s).at(0).call.only_links);
+    caller.census.want(caller.now, caller.time(), false);
+    EXPECT_TRUE(caller.run_for(2s).at(0).call.only_links);
+    caller.census.want(caller.now, caller.time(), true);
+    EXPECT_FALSE(caller.run_for(1s).at(0).call.only_links);
+    EXPECT_TRUE(caller.run_for(3min).back().call.only_links);
+    EXPECT_EQ(caller.census.take_survey().size(), 1U);
+    EXPECT_THAT(caller.run_for(3min), testing::IsEmpty());
 }
 
 TEST(Census, ACallFromTheFutureOrFromLongAgoIsIgnored) {
@@ -346,8 +503,7 @@ TEST(Census, AResultFromTheOtherSideOfACutCallsNobodySilent) {
     EXPECT_EQ(watcher.census.status_of(gate, watcher.time()).heard, false);
 }
 
-RC_GTEST_PROP(Census, WhateverItHearsItsRidersFitAHello, (std::uint64_t seed)) {
-    constexpr std::size_t rider_bytes_max = 100;
+RC_GTEST_PROP(Census, WhateverItHearsItsRidersFitAFrame, (std::uint64_t seed)) {
     Random random{Seed{seed}};
     CensusRig unit{gate, random.chance(0.5) ? Role::console : Role::relay};
     unit.now += 100h;
@@ -368,7 +524,7 @@ RC_GTEST_PROP(Census, WhateverItHearsItsRidersFitAHello, (std::uint64_t seed)) {
             unit.census.want(unit.now, unit.time(), true);
         }
         for (const CensusPiggyback& said : unit.run_for(3s)) {
-            RC_ASSERT(encode_rider(said).size() <= rider_bytes_max);
+            RC_ASSERT(encode_rider(said).size() <= census_rider_bytes_max);
         }
     }
 }
@@ -520,7 +676,7 @@ TEST_F(SlowCensus, AConsoleThatMissedTheCallWaitsToo) {
     EXPECT_THAT(late.run_for(30s), testing::IsEmpty());
 }
 
-TEST_F(SlowCensus, ItsCallerLetsOthersGoFirstAfterwards) {
+TEST_F(SlowCensus, ACensussCallerLetsOthersGoFirstAfterwards) {
     trickle_for(100s);
     run_for(2s);
     ASSERT_EQ(caller.census.table().finished(), call.at);
@@ -529,7 +685,7 @@ TEST_F(SlowCensus, ItsCallerLetsOthersGoFirstAfterwards) {
     EXPECT_THAT(caller.run_for(13s), testing::Not(testing::IsEmpty()));
 }
 
-TEST_F(SlowCensus, ItsAnswersHoldWhileItLastsAndSomeTimeAfter) {
+TEST_F(SlowCensus, ACensussAnswersHoldWhileItLastsAndSomeTimeAfter) {
     const auto heard = [&](NodeId unit) { return caller.census.status_of(unit, caller.time()).heard; };
     trickle_for(200s);
     EXPECT_EQ(heard(NodeId{10}), true);
@@ -541,7 +697,7 @@ TEST_F(SlowCensus, ItsAnswersHoldWhileItLastsAndSomeTimeAfter) {
     EXPECT_EQ(heard(NodeId{10}), std::nullopt);
 }
 
-TEST_F(SlowCensus, ItEndsAfterTenMinutesWithWhatItHas) {
+TEST_F(SlowCensus, ACensusEndsAfterTenMinutesWithWhatItHas) {
     trickle_for(605s);
     EXPECT_EQ(caller.census.table().finished(), call.at);
     EXPECT_FALSE(caller.census.is_wanted());

@@ -138,6 +138,28 @@ TEST(EntrySearch, ReadsOnlyWhatItFindsHoweverLongTheLog) {
     EXPECT_EQ(node.disk.reads, 5U);
 }
 
+TEST(EntrySearch, GivesTheFirstMatchesWithoutWalkingAllLaterOnes) {
+    LogRig node;
+    for (LogIndex index = 3; index <= 6000; index += 3) {
+        node.grow_to(index - 1);
+        node.append(sent_to({gate}));
+    }
+    node.sync();
+    node.boot();
+    const auto first_two_after_100 = [&] {
+        node.disk.reads = 0;
+        EntrySearch under_way{{.unit = gate}, 101, 6000, log_index_max};
+        under_way.stop_at_oldest(2);
+        while (under_way.advance(*node.log, zones_of_the_gate()) == EntrySearch::Progress::unfinished) {
+        }
+        return std::vector(under_way.found().end() - 2, under_way.found().end());
+    };
+    EXPECT_THAT(first_two_after_100(), ElementsAre(105, 102));
+    EXPECT_LT(node.disk.reads, 200U);
+    node.disk.entries.erase(103);
+    EXPECT_THAT(first_two_after_100(), ElementsAre(105, 102)) << "the links lead past damage";
+}
+
 TEST(EntrySearch, WaitsAtDamageAndScansPastAnEntryWithNoLinksALittleAtATime) {
     LogRig whole;
     whole.append(sent_to({gate}));

@@ -122,7 +122,8 @@ TEST_F(Compression, RandomBytesTravelAsWithNoDictionary) {
         const Submission submission{.payload = noise(length, random),
                                     .retry_key = std::to_string(length),
                                     .targets = std::vector<NodeId>(length % 2, gate),
-                                    .first_try = true};
+                                    .first_try = true,
+                                    .giver = Giver{}};
         const Draft with = stamp(console, {submission});
         const Draft without = stamp(plain, {submission});
         ASSERT_EQ(std::tie(with.kind, with.body), std::tie(without.kind, without.body)) << length;

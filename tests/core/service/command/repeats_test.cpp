@@ -76,7 +76,7 @@ TEST_F(Repeat, AForgedEntryIsNoFirstTryAndCancelsNothing) {
     EXPECT_EQ(node.delivered().back().repeat_of, 4U);
 }
 
-TEST_F(Repeat, NorIsACopiedTagWhoseProofTheTargetCannotCheck) {
+TEST_F(Repeat, ACopiedTagWhoseProofTheTargetCannotCheckIsNoFirstTry) {
     Entry copy = close;
     copy.targets = {siren};
     judged(proven(copy, ProofKind::macs));

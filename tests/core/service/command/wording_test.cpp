@@ -6,7 +6,6 @@
 #include "core/service/command/command_body.h"
 #include "core/service/console/command_record.h"
 #include "core/service/proof/proof.h"
-#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -29,7 +28,7 @@ TEST(Wording, ComesBackFromTheAirAndFromTheBook) {
     EXPECT_EQ(entry.wording, (Wording{{"north", "south"}, {NodeId{5}}, {NodeId{4}}}));
     EXPECT_EQ(opened(seal(entry)), entry);
     Submission passed{.payload = entry.payload, .targets = entry.targets};
-    ASSERT_TRUE(decode_extras(encode_extras(to_list()), passed));
+    ASSERT_TRUE(decode_passed(encode_passed(to_list()), passed));
     EXPECT_EQ(entry_of(passed), entry);
 }
 
@@ -64,9 +63,10 @@ TEST(Wording, AListThatCannotBeSealedIsRefused) {
     EXPECT_TRUE(submission_fault(to_zones(listed_zones_max, targets_max, command_bytes_max)));
 }
 
-TEST(Wording, NamesEveryZoneForTheLogsFilter) {
+TEST(Wording, NamesEveryZoneOrSaysThatItLacksSome) {
     EXPECT_EQ(listed_zones(entry_of(to_zones(30, 60, 200))).size(), 30U);
-    expect_open_bug([] { EXPECT_EQ(listed_zones(entry_of(to_zones(80, 160, 200))).size(), 80U); });
+    const Entry entry = entry_of(to_zones(80, 160, 200));
+    EXPECT_EQ(listed_zones(entry).front(), unlisted_zones);
 }
 
 TEST(Wording, OfNamesAloneTakesNoByte) {
@@ -92,8 +92,8 @@ TEST(Wording, AnyDamagedFormIsReadAlikeOnceItIsSealedAgain) {
         if (entry.wording && !command_body_fault(entry)) {
             ASSERT_EQ(seal(opened(seal(entry))).body, seal(entry).body) << round;
         }
-        if (Submission one, again; decode_extras(damaged(encode_extras(to_list())), one)) {
-            ASSERT_TRUE(decode_extras(encode_extras(one), again)) << round;
+        if (Submission one, again; decode_passed(damaged(encode_passed(to_list())), one)) {
+            ASSERT_TRUE(decode_passed(encode_passed(one), again)) << round;
             ASSERT_EQ(again.listed_zones, one.listed_zones) << round;
         }
     }

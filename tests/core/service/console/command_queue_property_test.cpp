@@ -16,6 +16,7 @@ public:
 
     void step() {
         console_.now += random_.between({}, std::chrono::seconds{3});
+        console_.source.stamp = std::max(console_.source.stamp, console_.now.time_since_epoch() / stamp_tick);
         const std::uint64_t draw = random_.below(100);
         if (draw < 25) {
             submit();
@@ -54,7 +55,7 @@ public:
             const auto times = std::ranges::count(log_, sent.number);
             RC_ASSERT(times <= 1);
             RC_ASSERT(sent.told != accepted || times == 1);
-            RC_ASSERT((sent.told != expired && sent.told != cancelled && sent.told != unsent) || times == 0);
+            RC_ASSERT((sent.told != expired && sent.told != unsent) || times == 0);
             RC_ASSERT(rollbacks_ || sent.told == saving || (is_settled(sent.told) && sent.told != in_doubt));
             if (times == 1 && !rollbacks_) {
                 check_nothing_older_follows(sent);
@@ -82,8 +83,11 @@ private:
     void stamp() {
         if (const std::optional<Draft> draft =
                 console_.queue().has_next() ? console_.stamp() : std::nullopt) {
-            const Bytes payload = open_entry(1, {.kind = draft->kind, .body = draft->body}).payload;
-            stamped_.emplace_back(console_.source, std::stoi(std::string(payload.begin(), payload.end())));
+            const Entry entry =
+                open_entry(1, {.stamp = console_.source.stamp, .kind = draft->kind, .body = draft->body});
+            const int number = std::stoi(std::string(entry.payload.begin(), entry.payload.end()));
+            stamped_.emplace_back(console_.source, number);
+            entries_[number] = entry;
         }
     }
 
@@ -128,7 +132,10 @@ private:
         for (const auto& [ticket, older] : sent_) {
             if (older.number < first.number && older.submission.targets == first.submission.targets) {
                 const auto after = std::ranges::find(log_, first.number);
-                RC_ASSERT(std::find(after, log_.end(), older.number) == log_.end());
+                if (std::find(after, log_.end(), older.number) != log_.end()) {
+                    RC_ASSERT(first.submission.urgent);
+                    RC_ASSERT(!may_follow(entries_.at(older.number), entries_.at(first.number)));
+                }
             }
         }
     }
@@ -142,6 +149,7 @@ private:
     std::deque<std::pair<CommandId, int>> stamped_;
     std::optional<CommandId> last_;
     std::vector<int> log_;
+    std::map<int, Entry> entries_;
 };
 
 RC_GTEST_PROP(CommandQueueProperty, NothingIsSentTwiceAndNoSenderIsMisled,

@@ -49,7 +49,7 @@ TEST(CommandQueue, NoWaitAndNoLeadMakesABroadcastYounger) {
         for (const Stamp lead : {0, 60, 104, 105, 360}) {
             ConsoleRig console;
             console.admit();
-            console.queue().set_mesh_time(console.now, submitted, 0);
+            console.queue().set_mesh_time(console.now, submitted);
             console.submit(lasting("news"));
             console.now += wait;
             const Stamp present = submitted + wait / stamp_tick;
@@ -121,6 +121,28 @@ TEST(CommandQueue, AStampedCommandExpiresOnlyOnceACutProvesItVoid) {
     EXPECT_FALSE(console.queue().has_next());
 }
 
+// The console meets the side that has cut the stamp off, and then follows a history that has logged it.
+TEST(CommandQueue, AStampThatOneHistoryProvedVoidIsNotSentAgainInAnotherThatHasIt) {
+    ConsoleRig console;
+    console.admit();
+    const Ticket stamped = console.submit(lasting("sound"));
+    const StoredEntry entry = console.stamp_entry();
+    const CommandId id = console.source;
+    const Ticket unstamped = console.submit(lasting("news"));
+    console.queue().on_dropped(console.now);
+    console.admit();
+    ASSERT_EQ(console.state(stamped), queued);
+
+    console.queue().on_dropped(console.now);
+    console.log.tip.index = 1;
+    console.admit(id);
+    EXPECT_EQ(open_entry(2, console.stamp_entry()).payload, bytes_of("news"));
+    EXPECT_FALSE(console.queue().has_next());
+    console.deliver(entry);
+    console.be_heard();
+    EXPECT_EQ(std::pair(console.state(stamped), console.state(unstamped)), std::pair(in_doubt, pending));
+}
+
 TEST(CommandQueue, APostdatedCommandExpiresThatMuchLaterWhetherStampedOrNot) {
     ConsoleRig console;
     console.admit();
@@ -183,73 +205,6 @@ TEST(CommandQueue, AnOldDiskLeavesItsCommandsInDoubtRatherThanRepeatOrDenyThem) 
     EXPECT_EQ(console.queue().queued(), 1U);
 }
 
-TEST(CommandQueue, AnUrgentCommandGoesFirstAndCancelsOlderOnesForItsTarget) {
-    ConsoleRig console;
-    const Ticket open = console.submit(lasting("open", {gate}));
-    const Ticket sound = console.submit(lasting("sound", {siren}));
-    const Ticket close = console.submit(urgent("close", {gate}));
-    const Ticket later = console.submit(lasting("open again", {gate}));
-    console.admit();
-    console.stamp();
-    EXPECT_EQ(console.state(close), pending);
-    EXPECT_EQ(console.state(open), cancelled);
-    EXPECT_EQ(console.progress(open).cancelled_by, close);
-    EXPECT_EQ(console.state(sound), queued);
-    EXPECT_EQ(console.state(later), queued);
-}
-
-TEST(CommandQueue, AnUrgentCommandThatExpiredOnItsWayCancelsOnlyWhatHasWaitedAsLong) {
-    ConsoleRig console;
-    Submission before = lasting("open", {gate});
-    before.waited = 1h - 1s;
-    const Ticket open = console.submit(before);
-    const Ticket fresh = console.submit(lasting("stop", {gate}));
-    const Ticket close =
-        console.submit({.payload = bytes_of("close"), .urgent = true, .targets = {gate}, .waited = 1h});
-    const Ticket later = console.submit(lasting("open again", {gate}));
-    console.admit();
-    console.stamp();
-    EXPECT_EQ(console.state(close), expired);
-    EXPECT_EQ(console.state(open), cancelled);
-    EXPECT_EQ(console.progress(open).cancelled_by, close);
-    EXPECT_EQ(console.state(fresh), pending);
-    EXPECT_EQ(console.state(later), queued);
-}
-
-TEST(CommandQueue, AnUrgentCommandTakesOnlyItsOwnTargetsFromAnOlderOne) {
-    ConsoleRig console;
-    const Ticket open = console.submit(lasting("open", {gate, siren}));
-    const SubmitResult close = console.offer(urgent("close", {gate}));
-    EXPECT_THAT(close.command.overtook, testing::ElementsAre(open));
-    console.admit();
-    console.stamp();
-    EXPECT_THAT(open_entry(1, console.stamp_entry()).targets, testing::ElementsAre(siren));
-    console.boot();
-    EXPECT_EQ(console.progress(open).receipts,
-              (std::vector<Receipt>{{gate, ReceiptState::cancelled}, {siren, ReceiptState::unknown}}));
-    EXPECT_EQ(console.progress(open).cancelled_by, close.command.ticket);
-    EXPECT_THAT(console.progress(close.command.ticket).overtook, testing::ElementsAre(open));
-}
-
-TEST(CommandQueue, AnUrgentCommandCancelsAConditionalOneWhole) {
-    ConsoleRig console;
-    const Ticket open = console.submit({.payload = {1}, .targets = {gate, siren}, .if_quiet_since = 0});
-    console.submit(urgent("close", {gate}));
-    EXPECT_EQ(console.state(open), cancelled);
-}
-
-TEST(CommandQueue, AnUrgentCommandCancelsMoreThanItNames) {
-    ConsoleRig console;
-    Ticket last = 0;
-    for (std::size_t count = 0; count <= overtaken_named_max; ++count) {
-        last = console.submit(lasting("open", {gate}));
-    }
-    const Ticket close = console.submit(urgent("close", {gate}));
-    console.boot();
-    EXPECT_EQ(console.progress(close).overtook.size(), overtaken_named_max);
-    EXPECT_EQ(console.progress(last).cancelled_by, close);
-}
-
 Submission if_quiet_since(LogIndex index, Submission submission = lasting("open", {gate})) {
     submission.if_quiet_since = index;
     return submission;
@@ -273,7 +228,7 @@ TEST(CommandQueue, WithdrawsAConditionThatStaysPastTheEndOfItsLog) {
 TEST(CommandQueue, ACommandThatWaitsForItsConditionsIndexKeepsItsPlaceAndItsTime) {
     ConsoleRig console;
     console.admit();
-    const Ticket overtaken = console.submit(if_quiet_since(1));
+    const Ticket first = console.submit(if_quiet_since(1));
     Submission brief = if_quiet_since(1, lasting("hush", {siren}));
     brief.expiry = 3s;
     const Ticket late = console.submit(brief);
@@ -285,12 +240,13 @@ TEST(CommandQueue, ACommandThatWaitsForItsConditionsIndexKeepsItsPlaceAndItsTime
     console.now += 4s;
     console.log.tip.index = 1;
     console.queue().on_log_changed();
+    console.stamp();
     const Entry entry = open_entry(2, console.stamp_entry());
     EXPECT_EQ(std::pair(entry.payload, entry.waited_s), std::pair(bytes_of("sound"), std::uint8_t{4}));
-    EXPECT_EQ(std::pair(console.state(overtaken), console.state(late)), std::pair(cancelled, expired));
+    EXPECT_EQ(std::pair(console.state(first), console.state(late)), std::pair(pending, expired));
 }
 
-TEST(CommandQueue, AnUrgentCommandThatIsWithdrawnCancelsNothing) {
+TEST(CommandQueue, AnUrgentCommandThatIsWithdrawnHoldsNothingBack) {
     ConsoleRig console;
     const Ticket open = console.submit(lasting("open", {gate}));
     const Ticket close = console.submit(if_quiet_since(9, urgent("close", {gate})));
@@ -314,11 +270,12 @@ TEST(CommandQueue, ABroadcastTellsOfAWaitThatWasNotOrdinary) {
 TEST(CommandQueue, ALeftoverIsDatedNoLaterThanAPowerCutCanTakeMeshTimeBack) {
     ConsoleRig console;
     constexpr Stamp paused_at = 1'000'000;
-    console.queue().set_mesh_time(console.now, paused_at + 90s / stamp_tick, paused_at);
+    console.queue().set_mesh_time(console.now, paused_at + 90s / stamp_tick);
+    console.committed_start = paused_at;
     console.submit(urgent("open", {gate}));
     console.boot();
     console.source.stamp = paused_at + 30s / stamp_tick;
-    console.queue().set_mesh_time(console.now, console.source.stamp, 0);
+    console.queue().set_mesh_time(console.now, console.source.stamp);
     console.admit();
     EXPECT_LE(submitted_stamp(open_entry(1, console.stamp_entry())), paused_at + 1100ms / stamp_tick);
 }
@@ -326,13 +283,14 @@ TEST(CommandQueue, ALeftoverIsDatedNoLaterThanAPowerCutCanTakeMeshTimeBack) {
 TEST(CommandQueue, ALongWaitTravelsAsMeshTimeAlsoAcrossARestart) {
     ConsoleRig console;
     constexpr Stamp submitted = 1'000'000;
-    console.queue().set_mesh_time(console.now, submitted, submitted);
+    console.queue().set_mesh_time(console.now, submitted);
+    console.committed_start = submitted;
     console.submit(urgent("close", {gate}));
     console.boot();
     console.submit(lasting("sound", {siren}));
     console.now += 1h;
     const Stamp later = submitted + 1h / stamp_tick;
-    console.queue().set_mesh_time(console.now, later, 0);
+    console.queue().set_mesh_time(console.now, later);
     console.source.stamp = later;
     console.admit();
     for (const LogIndex index : {1, 2}) {
@@ -348,7 +306,7 @@ TEST(CommandQueue, NoWaitMakesACommandSeemToHaveBeenSentSoonerThanItWas) {
     constexpr Stamp submitted = 1'000'000;
     console.submit(lasting("inherited broadcast"));
     console.boot();
-    console.queue().set_mesh_time(console.now, submitted, 0);
+    console.queue().set_mesh_time(console.now, submitted);
     console.submit(lasting("open", {gate}));
     console.now += 1100ms;
     console.source.stamp = submitted + 1100ms / stamp_tick;
@@ -407,31 +365,6 @@ TEST(CommandQueue, NeverForgetsACommandThatAClientWaitsFor) {
     EXPECT_EQ(console.state(tickets[0]), accepted);
     EXPECT_EQ(console.console->book().find(tickets[1]), nullptr);
     EXPECT_EQ(console.state(tickets[100]), accepted);
-}
-
-TEST(CommandQueue, AVoidCommandNeverFollowsTheUrgentOneThatCameAfterIt) {
-    ConsoleRig console;
-    console.admit();
-    const Ticket open = console.submit(lasting("open", {gate}));
-    console.stamp();
-    console.submit(urgent("close", {gate}));
-    EXPECT_EQ(console.state(open), pending);
-    console.queue().on_dropped(console.now);
-    console.admit();
-    EXPECT_EQ(console.state(open), cancelled);
-}
-
-TEST(CommandQueue, AnOldDiskDoesNotSendACommandThatWasCancelledSince) {
-    ConsoleRig console;
-    const Ticket open = console.submit(lasting("open", {gate}));
-    const MemoryDisk old = console.disk;
-    console.submit(urgent("close", {gate}));
-    EXPECT_EQ(console.state(open), cancelled);
-    console.disk = old;
-    console.boot();
-    console.admit();
-    EXPECT_EQ(console.state(open), unsent);
-    EXPECT_FALSE(console.queue().has_next());
 }
 
 TEST(CommandQueue, AFullQueueKeepsRoomForUrgentCommands) {

@@ -109,7 +109,7 @@ TEST_F(Pack, AClientThatAwaitsEachAnswerNeverWaits) {
     EXPECT_TRUE(console.queue().has_next());
 }
 
-TEST_F(Pack, OneThatIsCutShortIsASingleEmptyEntry) {
+TEST_F(Pack, APackThatIsCutShortIsASingleEmptyEntry) {
     Draft pack = pack_commands(std::vector<Draft>(3, {.body = bytes_of("close")}));
     pack.body.pop_back();
     node.log->append(NodeId{1}, {.stamp = 1, .kind = pack.kind, .body = pack.body});

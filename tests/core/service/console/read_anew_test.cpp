@@ -47,7 +47,7 @@ TEST_F(ReadAnew, TheLogCallsItARepeatIfItsConsoleDidNotKnow) {
     EXPECT_EQ(far.progress(retry).index, 2U);
 }
 
-TEST_F(ReadAnew, ItIsSentIfTheFirstTryHasExpired) {
+TEST_F(ReadAnew, TheRetryIsSentIfTheFirstTryHasExpired) {
     Submission first = open_if_quiet_since(0);
     first.expiry = expiry_default;
     near.submit(first);

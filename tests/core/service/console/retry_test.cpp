@@ -4,13 +4,9 @@
 #include <rapidcheck/gtest.h>
 
 #include "core/service/command/address.h"
-#include "core/service/command/countermand.h"
-#include "core/service/console/former_tags.h"
 #include "core/service/console/tagging.h"
 #include "core/service/proof/leftovers.h"
-#include "core/service/roster/addressing.h"
 #include "core/support/console_rig.h"
-#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -77,8 +73,7 @@ protected:
         ConsoleRig reader{9, NodeId{9}};
         std::vector<std::string> words;
         for (const StoredEntry& stored : log) {
-            if (const Entry entry = reader.deliver(stored);
-                entry.verdict == Verdict::applies && marks_in_list(entry.payload).empty()) {
+            if (const Entry entry = reader.deliver(stored); entry.verdict == Verdict::applies) {
                 words.emplace_back(entry.payload.begin(), entry.payload.end());
             }
         }
@@ -216,47 +211,6 @@ TEST_F(Retry, ARetryByNameIsOneThoughTheNameHasMoved) {
     EXPECT_THAT(acts(), ElementsAre("open"));
 }
 
-TEST_F(Retry, AnUrgentRetryOvertakesOnlyIfItProvesNew) {
-    for (const Duration wait : {0min, 1min}) {  // the second has both urgent ones expire
-        ConsoleRig lost{3};
-        ConsoleRig wiped{4};
-        log.clear();
-        last.reset();
-        admit(lost);
-        send(lost, urgently(keyed("a", "close", {gate})));
-        wiped.logged_by = wiped.now;
-        Submission newer = lasting("open", {gate});
-        newer.retry_key = "newer";
-        const Ticket open = wiped.submit(newer);
-        const Ticket hush = wiped.submit(lasting("hush", {siren}));
-        wiped.submit(urgently(keyed("a", "close", {gate})));
-        wiped.submit(urgently(keyed("b", "sound", {siren})));
-        wiped.queue().expire(wiped.now += wait);
-        admit(wiped);
-        while (wiped.queue().has_next()) {
-            order_next(wiped);
-        }
-        EXPECT_EQ(std::pair(wiped.state(open), wiped.state(hush)), std::pair(queued, queued));
-        EXPECT_TRUE(wiped.console->report(open).value().held);
-        catch_up(wiped);
-        wiped.be_heard();
-        EXPECT_EQ(std::pair(wiped.state(open), wiped.state(hush)), std::pair(queued, cancelled));
-        order_next(wiped);
-        EXPECT_EQ(acts().back(), "open");
-    }
-}
-
-TEST_F(Retry, AnUrgentFirstTryOvertakesThoughItsRetryReachedTheLogBeforeIt) {
-    const Ticket open = original.submit(lasting("open", {gate}));
-    const Ticket close = original.submit(urgently(keyed(uuid(1), "close", {gate})));
-    original.logged_by = original.now += 10s;
-    send_elsewhere(urgently(keyed(uuid(1), "close", {gate})));
-    admit(original);
-    catch_up(original);
-    EXPECT_EQ(original.stamp(), std::nullopt);
-    EXPECT_EQ(std::pair(original.state(open), original.state(close)), std::pair(cancelled, accepted));
-}
-
 TEST_F(Retry, ARetryWaitsForNoSearchAndTellsNoIndexThatMayChange) {
     admit(original);
     send(original, keyed("a"));
@@ -377,7 +331,7 @@ TEST_F(Retry, ATicketAnswersForItsOwnTryAndAskingAgainFindsTheOther) {
     EXPECT_FALSE(original.queue().has_next());
 }
 
-TEST_F(Retry, ATryIsNeitherExpiredNorCancelledOnceItsConsoleHasAnotherInItsLog) {
+TEST_F(Retry, ATryIsNotCalledExpiredOnceItsConsoleHasAnotherInItsLog) {
     admit(original);
     send(original, keyed("a"));
     send(original, keyed("b", "open", {gate}));
@@ -390,7 +344,7 @@ TEST_F(Retry, ATryIsNeitherExpiredNorCancelledOnceItsConsoleHasAnotherInItsLog) 
     EXPECT_THAT(spare.progress(overtaken).receipts, ElementsAre(Receipt{gate, ReceiptState::unknown}));
 }
 
-TEST_F(Retry, OneThatExpiredOnItsWayIsInDoubtUntilItsConsoleHasReadTheLog) {
+TEST_F(Retry, ACommandThatExpiredOnItsWayIsInDoubtUntilItsConsoleHasReadTheLog) {
     const auto stale = [](Submission submission) {
         submission.waited = expiry_default;
         return submission;
@@ -445,7 +399,7 @@ TEST_F(Retry, AConsoleThatSleptWhileACopyRanDoesNotTrustItsOldAdmission) {
     admit(spare);
     send(spare, keyed("a", "open", {gate}));
     const Ticket retry = original.submit(keyed("a", "open", {gate}));
-    original.submit(urgent("close", {gate}));
+    original.queue().expire(original.now += expiry_default);
     EXPECT_EQ(original.state(retry), in_doubt);
     admit(original);
     catch_up(original);
@@ -471,33 +425,6 @@ TEST_F(Retry, NewsOfAnAdmissionMayBeOlderThanARetry) {
     EXPECT_EQ(original.state(retry), in_doubt);
     original.be_heard();
     EXPECT_EQ(original.state(retry), unsent);
-}
-
-TEST_F(Retry, NoTargetOfAnOvertakenRetryIsCalledSparedUntilTheLogShowsIt) {
-    constexpr ReceiptState unknown = ReceiptState::unknown;
-    admit(original);
-    send(original, keyed("a", "open", {gate}));
-    const Ticket whole = spare.submit(keyed("a", "open", {gate}));
-    const Ticket part = spare.submit(keyed("b", "open", {gate, siren}));
-    spare.submit(urgent("close", {gate}));
-    EXPECT_EQ(spare.state(whole), in_doubt);
-    EXPECT_EQ(spare.progress(whole).receipts, (std::vector<Receipt>{{gate, unknown}}));
-    EXPECT_EQ(spare.progress(part).receipts, (std::vector<Receipt>{{gate, unknown}, {siren, unknown}}));
-    admit(spare);
-    catch_up(spare);
-    order_next(spare);
-    order_next(spare);
-    catch_up(spare);
-    EXPECT_EQ(spare.progress(whole).receipts, (std::vector<Receipt>{{gate, unknown}}));
-    EXPECT_EQ(spare.progress(part).receipts,
-              (std::vector<Receipt>{{gate, ReceiptState::cancelled}, {siren, unknown}}));
-}
-
-TEST_F(Retry, AFirstTrysCancelledTargetStaysSoAcrossARestart) {
-    const Ticket first = original.submit(first_try(keyed("a", "open", {gate, siren})));
-    original.submit(urgent("close", {gate}));
-    original.boot();
-    EXPECT_EQ(original.progress(first).receipts.front().state, ReceiptState::cancelled);
 }
 
 TEST_F(Retry, AConsoleThatStartedLateStaysInDoubt) {
@@ -530,7 +457,7 @@ TEST_F(Retry, AFalseFirstTryMakesNoSecondCommand) {
     EXPECT_FALSE(spare.progress(retry).may_be_repeat);
 }
 
-TEST_F(Retry, ItsDeliveryIsToldOnceItProvesARepeat) {
+TEST_F(Retry, TheRetrysDeliveryIsToldOnceItProvesARepeat) {
     const Submission open = first_try(keyed(uuid(1), "open", {gate}));
     admit(original);
     send(original, open);
@@ -597,7 +524,7 @@ TEST_F(RetryAtPresent, AConsoleThatKnewItsEntriesAsItSkippedEndsItsDoubts) {
     EXPECT_EQ(end_of_retry("a"), unsent);
 }
 
-TEST_F(RetryAtPresent, ItStaysInDoubtIfItMayHaveSkippedWhatACopySent) {
+TEST_F(RetryAtPresent, AConsoleStaysInDoubtIfItMayHaveSkippedWhatACopySent) {
     admit(spare);
     send(spare, first_try(keyed("a")));
     skip(original);
@@ -607,7 +534,7 @@ TEST_F(RetryAtPresent, ItStaysInDoubtIfItMayHaveSkippedWhatACopySent) {
     EXPECT_EQ(end_of_retry("b"), in_doubt);
 }
 
-TEST_F(RetryAtPresent, ItSearchesForWhatACopySentLater) {
+TEST_F(RetryAtPresent, AConsoleSearchesForWhatACopySentLater) {
     skip(original);
     send(original, keyed("own"));
     catch_up(original);
@@ -617,7 +544,7 @@ TEST_F(RetryAtPresent, ItSearchesForWhatACopySentLater) {
     EXPECT_EQ(end_of_retry("b"), unsent);
 }
 
-TEST_F(RetryAtPresent, ItVouchesOnlyForKeysThatAreItsOwn) {
+TEST_F(RetryAtPresent, AConsoleVouchesOnlyForKeysThatAreItsOwn) {
     skip(original);
     for (const std::string& key : {uuid(1), std::string{"a"}}) {
         original.submit(first_try(keyed(key)));
@@ -644,20 +571,6 @@ TEST_F(Retry, ADamagedDiskThatKnowsTheLastCommandDeniesNoEarlierOne) {
     EXPECT_EQ(original.progress(earlier).index, 1U);
 }
 
-TEST_F(Retry, ACommandOfFormat1MayBeInTheLogWithNoTag) {
-    const Ticket ticket = original.submit(keyed("a"));
-    original.disk.records.at(command_key(ticket)).pop_back();  // all that format 2 added
-    original.boot();
-    log.push_back({.stamp = 5, .body = bytes_of("open")});
-    last = CommandId{.stamp = 5};
-    for (int boots = 0; boots < 2; ++boots) {
-        admit(original);
-        catch_up(original);
-        EXPECT_EQ(original.state(ticket), in_doubt);
-        original.boot();
-    }
-}
-
 TEST_F(Retry, AKeyHoldsThoughDamageHasTakenItsRecord) {
     admit(original);
     const Ticket lost = original.submit(keyed("a"));
@@ -674,7 +587,7 @@ TEST_F(Retry, AKeyHoldsThoughDamageHasTakenItsRecord) {
     EXPECT_EQ(original.progress(retry).index, 1U);
 }
 
-TEST_F(Retry, ARetryLearnsForWhichTargetsTheFirstTryWasOvertaken) {
+TEST_F(Retry, ARetryLearnsAtWhichTargetsTheFirstTryWasSuperseded) {
     admit(original);
     original.submit(keyed("a", "open", {gate, siren}));
     send(original, urgent("close", {gate}));
@@ -685,22 +598,8 @@ TEST_F(Retry, ARetryLearnsForWhichTargetsTheFirstTryWasOvertaken) {
               (std::vector<Receipt>{{gate, ReceiptState::cancelled}, {siren, ReceiptState::unknown}}));
 }
 
-TEST_F(Retry, WhatIsLeftOfAnOvertakenCommandGoesThoughItsRetryCameFirst) {
-    admit(original);
-    original.submit(keyed(uuid(1), "open", {gate, siren}));
-    send(original, urgent("close", {gate}));
-    const Ticket retry = send_elsewhere(keyed(uuid(1), "open", {gate, siren}));
-    EXPECT_THAT(acts(), ElementsAre("close"));
-    order_next(original);
-    EXPECT_THAT(acts(), ElementsAre("close", "open"));
-    EXPECT_THAT(open_entry(3, log.back()).targets, ElementsAre(siren));
-    catch_up(other);
-    EXPECT_EQ(other.progress(retry).verdict, Verdict::overridden);
-}
-
 TEST_F(Retry, AKeyOutlastsItsTicketByAWholeIncident) {
     admit(original);
-    original.submit(keyed("overtaken", "open", {gate}));
     send(original, urgent("close", {gate}));
     for (std::size_t count = 0; count < 3 * history_commands_max; ++count) {
         send(original, keyed(std::to_string(count)));
@@ -712,71 +611,10 @@ TEST_F(Retry, AKeyOutlastsItsTicketByAWholeIncident) {
     for (ConsoleRig* console : {&original, &spare}) {
         console->log.judged.index = console->log.tip.index = LogIndex{30} * 72 * 3600;
         EXPECT_EQ(console->progress(console->submit(keyed("0"))).index, 2U);
-        EXPECT_EQ(console->state(console->submit(keyed("overtaken", "open", {gate}))), unsent);
         console->log.judged.index = console->log.tip.index = tries_last_entries + 3;
         EXPECT_FALSE(console->offer(keyed("1")).repeated);
         EXPECT_TRUE(console->offer(keyed("2")).repeated);
     }
-}
-
-TEST_F(Retry, AnUrgentCommandStopsTheRetryOfOneThatExpiredUnderAVoidStamp) {
-    admit(original);
-    const Ticket open = original.submit(first_try(keyed(uuid(1), "open", {gate})));
-    original.stamp();
-    original.queue().on_dropped(original.now);
-    original.now += 20s;
-    original.submit(urgent("close", {gate}));
-    original.now += 20s;
-    admit(original);
-    ASSERT_EQ(original.state(open), expired);
-    order_next(original);
-    send_elsewhere(keyed(uuid(1), "open", {gate}));
-    EXPECT_THAT(acts(), ElementsAre("close"));
-}
-
-TEST_F(Retry, ACancelledCommandStaysSoOnAnotherDisk) {
-    admit(original);
-    const Ticket open = original.submit(first_try(keyed("a", "open", {gate})));
-    original.submit(keyed("b", "open", {gate}));
-    send(original, urgent("close", {gate}));
-    ASSERT_EQ(original.state(open), cancelled);
-    admit(spare);
-    const Ticket during_search = spare.submit(keyed("a", "open", {gate}));
-    catch_up(spare);
-    spare.be_heard();
-    EXPECT_EQ(spare.stamp(), std::nullopt);
-    EXPECT_EQ(spare.state(during_search), unsent);
-
-    spare.boot();
-    admit(spare);
-    const Ticket after_restart = spare.submit(keyed("b", "open", {gate}));
-    spare.be_heard();
-    EXPECT_EQ(spare.stamp(), std::nullopt);
-    EXPECT_EQ(spare.state(after_restart), unsent);
-    spare.submit(keyed("new", "open", {gate}));
-    EXPECT_TRUE(spare.stamp());
-}
-
-TEST_F(Retry, ACancelledCommandStaysSoOnAnotherDiskThatHasJustCaughtUp) {
-    admit(original);
-    const Ticket open = original.submit(first_try(keyed("a", "open", {gate})));
-    send(original, urgent("close", {gate}));
-    ASSERT_EQ(original.state(open), cancelled);
-    admit(spare);
-    catch_up(spare);
-    spare.submit(keyed("a", "open", {gate}));
-    EXPECT_FALSE(spare.queue().has_next());
-}
-
-TEST_F(Retry, TheLongestUrgentCommandNamesAsManyOvertakenOnesAsAny) {
-    admit(original);
-    for (std::size_t count = 0; count < overtaken_max; ++count) {
-        original.submit(keyed(std::to_string(count), "open", {gate}));
-    }
-    original.submit(urgent(std::string(command_bytes_max, 'x'), {gate}));
-    const StoredEntry stored = original.stamp_entry();
-    EXPECT_LE(stored.body.size() + signature_bytes, message_bytes_max);
-    EXPECT_EQ(open_entry(1, stored).overtaken.size(), overtaken_max);
 }
 
 TEST_F(Retry, ASearchCallsNothingUnsentWhileTheNodeWithholdsAnEntryForItsProof) {
@@ -796,7 +634,7 @@ TEST_F(Retry, ASearchCallsNothingUnsentWhileTheNodeWithholdsAnEntryForItsProof) 
     EXPECT_EQ(std::pair(spare.state(sent), spare.state(left)), std::pair(in_doubt, unsent));
 }
 
-TEST_F(Retry, NorAKeyedCommand) {
+TEST_F(Retry, AKeyedCommandIsNotCalledUnsentWhileAnEntryIsWithheldForItsProof) {
     const Ticket sent = original.submit(keyed("a"));
     const Ticket left = original.submit(keyed("b"));
     copy_to_spare();
@@ -840,7 +678,7 @@ Submission quiet_since_first(LogHash hash) {
     return submission;
 }
 
-TEST_F(Retry, AConditionsHashIsJudgedWhenItsEntryComesAndAWrongOneCancelsNothing) {
+TEST_F(Retry, AConditionsHashIsJudgedWhenItsEntryComesAndAWrongOneHoldsNothingBack) {
     for (const LogHash hash : {5U, 6U}) {
         ConsoleRig console;
         console.admit();
@@ -852,9 +690,9 @@ TEST_F(Retry, AConditionsHashIsJudgedWhenItsEntryComesAndAWrongOneCancelsNothing
 
         console.deliver({.body = bytes_of("other"), .hash = 5});
         console.queue().on_timer(console.now);
-        EXPECT_EQ(console.state(open), hash == 5 ? cancelled : queued);
         EXPECT_EQ(console.console->report(close).has_value(), hash == 5);
         EXPECT_TRUE(console.stamp());
+        EXPECT_EQ(console.state(open), hash == 5 ? queued : pending);
     }
 }
 
@@ -908,314 +746,22 @@ TEST_F(Retry, AConditionHasItsWholePatienceOnceItIsKnownToBeNoRetry) {
     EXPECT_EQ(spare.state(close), unsent);
 }
 
-class RetryAfterBacklog : public Retry {
-protected:
-    void cancel(std::size_t backlog, const std::vector<NodeId>& targets = {gate}) {
-        for (std::size_t count = 0; count < backlog; ++count) {
-            original.submit(keyed(uuid(count), "open", targets));
-        }
-        original.submit(urgent("close", {gate}));
-    }
-
-    // The first disk is lost as soon as the urgent command is out.
-    void send_through_close() {
-        admit(original);
-        do {
-            order_next(original);
-        } while (open_entry(1, log.back()).payload != bytes_of("close"));
-    }
-
-    // Of so many keys from that one on, which another console sends blindly.
-    std::size_t opens_carried_out(std::size_t first, std::size_t count = 100,
-                                  const std::vector<NodeId>& targets = {gate}) {
-        const std::size_t before = acts().size();
-        for (std::size_t number = first; number < first + count; ++number) {
-            send_elsewhere(keyed(uuid(number), "open", targets));
-        }
-        return acts().size() - before;
-    }
-};
-
-TEST_F(RetryAfterBacklog, NoneCountsThoughTheirMarksDoNotFitTheUrgentEntry) {
-    cancel(100);
-    send_through_close();
-    EXPECT_EQ(log.size(), 2U);
-    EXPECT_EQ(opens_carried_out(0), 0U);
-    EXPECT_EQ(opens_carried_out(100), 100U);
-}
-
-TEST_F(RetryAfterBacklog, NorIfTheUrgentOneWentAfterARestart) {
-    cancel(100);
-    original.boot();
-    send_through_close();
-    EXPECT_EQ(opens_carried_out(0), 0U);
-}
-
-TEST_F(RetryAfterBacklog, NorIfALaterUrgentOneTookTheirOtherTargetsAndTheRestartEndedThat) {
-    cancel(100, {gate, siren});
-    original.submit({.payload = bytes_of("hush"), .urgent = true, .targets = {siren}});
-    original.boot();
-    send_through_close();
-    EXPECT_EQ(opens_carried_out(0, 100, {gate, siren}), 0U);
-}
-
-TEST_F(RetryAfterBacklog, ListsTellAFullQueuesKeysFromNewOnes) {
-    cancel(queue_commands_max);
-    send_through_close();
-    EXPECT_EQ(opens_carried_out(0, queue_commands_max), 0U);
-    EXPECT_EQ(opens_carried_out(queue_commands_max), 100U);
-}
-
-// They go first, so that no lost disk leaves it in the log without them.
-TEST_F(RetryAfterBacklog, OpenBugTheUrgentCommandDoesNotWaitForItsLists) {
-    cancel(queue_commands_max);
-    send_through_close();
-    expect_open_bug([&] { EXPECT_EQ(log.size(), 1U); });
-}
-
-TEST_F(RetryAfterBacklog, TheListsOutlastARestart) {
-    cancel(900);
-    admit(original);
-    order_next(original);
-    original.sync();
-    original.boot();
-    send_through_close();
-    EXPECT_EQ(opens_carried_out(0, 900), 0U);
-    EXPECT_EQ(opens_carried_out(900), 100U);
-}
-
-TEST_F(RetryAfterBacklog, ListsCancelNothingWithoutTheirUrgentCommand) {
-    cancel(100);
-    admit(original);
-    order_next(original);
-    EXPECT_EQ(opens_carried_out(0), 100U);
-}
-
-TEST_F(RetryAfterBacklog, NorIfThatIsARepeat) {
-    const Submission close = urgently(keyed(uuid(1000), "close", {gate}));
-    send_elsewhere(close);
-    original.logged_by = original.now;
-    for (std::size_t count = 0; count < 100; ++count) {
-        original.submit(keyed(uuid(count), "open", {gate}));
-    }
-    original.submit(close);
-    send_through_close();
-    catch_up(original);
-    while (original.queue().queued() > 0) {
-        order_next(original);
-    }
-    EXPECT_EQ(acts().size(), 101U);
-}
-
-StoredEntry with_former_tag(Entry entry, RetryTag tag) {
-    entry.retry_tag = tag;
-    return {.kind = MessageKind::extended, .body = seal(entry).body};
-}
-
 TEST_F(Retry, EntriesOfEarlierReleasesAreNoRepeats) {
     const std::string longer(200, 'x');
     for (const Submission& submission : {keyed("1"), keyed("1", longer), keyed("1", "open", {gate})}) {
-        for (const RetryTag tag : former_tags_of(submission, 0)) {
-            log.insert(log.end(), 2, with_former_tag(entry_of(submission), tag));
-        }
+        Entry entry = entry_of(submission);
+        entry.retry_tag = 423257256U;
+        log.insert(log.end(), 2, {.kind = MessageKind::extended, .body = seal(entry).body});
     }
     EXPECT_EQ(acts().size(), log.size());
-}
-
-// Its entry is the same under any key, or none. So the retry of "a" and the new "b" get one answer.
-class RetryOfFirstRelease : public Retry {
-protected:
-    void SetUp() override {
-        log.push_back({.stamp = 5, .body = bytes_of("open")});
-        last = CommandId{.stamp = 5};
-        spare.former_through = log_index_max;
-        admit(spare);
-    }
-};
-
-TEST_F(RetryOfFirstRelease, AnotherDiskSaysThatItCannotTell) {
-    const Ticket early = spare.submit(keyed("a"));
-    catch_up(spare);
-    EXPECT_EQ(spare.stamp(), std::nullopt);
-    EXPECT_EQ(spare.state(early), in_doubt);
-    spare.boot();
-    admit(spare);
-    const Ticket late = spare.submit(keyed("b"));
-    EXPECT_EQ(spare.stamp(), std::nullopt);
-    spare.be_heard();
-    EXPECT_EQ(std::pair(spare.state(early), spare.state(late)), std::pair(in_doubt, in_doubt));
-}
-
-TEST_F(RetryOfFirstRelease, NorIsOneThatExpiresCalledUnsent) {
-    catch_up(spare);
-    const Ticket retry = spare.submit(keyed("a"));
-    spare.be_heard();
-    spare.queue().expire(spare.now += 1min);
-    EXPECT_EQ(spare.state(retry), in_doubt);
-}
-
-TEST_F(RetryOfFirstRelease, WhatCannotBeItsRetryIsSent) {
-    catch_up(spare);
-    send(spare, first_try(keyed("b")));
-    send(spare, keyed("c", "close"));
-    send(spare, keyed("d", "open", {gate}));
-    spare.logged_by = spare.now;
-    spare.now += former_keys_last;
-    send(spare, keyed("e"));
-    EXPECT_THAT(acts(), ElementsAre("open", "open", "close", "open", "open"));
-}
-
-class RetryAfterUpgrade : public Retry {
-protected:
-    void SetUp() override {
-        log.push_back(with_former_tag(entry_of(keyed("a")), former_tags_of(keyed("a"), 0)[0]));
-        last = CommandId{.stamp = 5};
-        spare.former_through = log_index_max;
-    }
-};
-
-TEST_F(RetryAfterUpgrade, AKeyOfTheSecondReleaseHoldsOnADiskThatHasYetToReadTheLog) {
-    admit(spare);
-    const Ticket retry = spare.submit(keyed("a"));
-    spare.submit(keyed("b", "sound"));
-    EXPECT_FALSE(spare.queue().has_next());
-    send(spare, first_try(keyed("c", "close")));
-    send(spare, lasting("hush"));
-    catch_up(spare);
-    order_next(spare);
-    EXPECT_EQ(spare.progress(retry).index, 1U);
-    EXPECT_THAT(acts(), ElementsAre("open", "close", "hush", "sound"));
-}
-
-TEST_F(RetryAfterUpgrade, ARestartDoesNotEndTheWait) {
-    admit(spare);
-    send(spare, lasting("hush"));
-    spare.boot();
-    admit(spare);
-    spare.submit(keyed("a"));
-    EXPECT_FALSE(spare.queue().has_next());
-}
-
-TEST_F(RetryAfterUpgrade, ASuccessorWaitsOnlyForWhatItInherits) {
-    spare.former_through = spare.inherited = 1;
-    spare.boot();
-    log.push_back({.stamp = 5, .body = bytes_of("hush")});
-    admit(spare);
-    const Ticket retry = spare.submit(keyed("a"));
-    spare.submit(keyed("b", "sound"));
-    EXPECT_FALSE(spare.queue().has_next());
-    spare.deliver(log.front());
-    order_next(spare);
-    EXPECT_EQ(spare.progress(retry).index, 1U);
-    EXPECT_THAT(acts(), ElementsAre("open", "hush", "sound"));
-}
-
-TEST_F(RetryAfterUpgrade, ARetryWaitsWhileItsFirstTryIsRefilled) {
-    admit(spare);
-    spare.submit(keyed("a"));
-    catch_up(spare);
-    spare.disk.entries.erase(1);
-    EXPECT_FALSE(spare.queue().has_next());
-}
-
-TEST_F(RetryAfterUpgrade, ADiskThatStartedAtThePresentSaysThatItCannotTell) {
-    spare.log.base.index = spare.log.judged.index = 1;
-    admit(spare);
-    const Ticket retry = spare.submit(keyed("a"));
-    EXPECT_EQ(spare.stamp(), std::nullopt);
-    send(spare, first_try(keyed("b", "close")));
-    catch_up(spare);
-    spare.logged_by = spare.now;
-    spare.now += former_keys_last - 1s;
-    const Ticket late = spare.submit(keyed("c", "hush"));
-    EXPECT_EQ(spare.stamp(), std::nullopt);
-    spare.now += 1s;
-    send(spare, keyed("d", "sound"));
-    spare.be_heard();
-    EXPECT_EQ(std::pair(spare.state(retry), spare.state(late)), std::pair(in_doubt, in_doubt));
-    EXPECT_THAT(acts(), ElementsAre("open", "close", "sound"));
-}
-
-TEST_F(RetryAfterUpgrade, ADiskThatKnewWhatItGaveUpDoubtsOnlyThoseKeys) {
-    admit(spare);
-    catch_up(spare);
-    spare.log.base.index = 1;
-    spare.queue().on_log_changed();
-    const Ticket retry = spare.submit(keyed("a"));
-    send(spare, keyed("b", "sound"));
-    EXPECT_EQ(spare.state(retry), in_doubt);
-    EXPECT_THAT(acts(), ElementsAre("open", "sound"));
-}
-
-TEST_F(Retry, TheKeysThatFormat2FoundInTheLogStillHold) {
-    Entry entry = entry_of(keyed("a"));
-    entry.retry_tag = former_tags_of(keyed("a"), 0)[1];
-    const StoredEntry stored{.kind = MessageKind::extended, .body = seal(entry).body};
-    BitWriter record;
-    record.number(1);
-    record.number(0);
-    record.raw(encode_stored(stored));
-    spare.disk.records["console/logged/1"] = std::move(record).take();
-    spare.disk.entries[1] = encode_stored(stored);
-    spare.boot();
-    spare.sync();
-    spare.boot();
-    EXPECT_EQ(spare.progress(spare.submit(keyed("a"))).index, 1U);
-}
-
-TEST_F(Retry, TheKeysThatFormat3HadForgottenStillHold) {
-    const RetryTag tag = former_tags_of(keyed("a"), 0)[0];
-    BitWriter page;
-    for (const std::uint64_t number : {0, 0, 1}) {
-        page.number(number);
-    }
-    page.bits(stem_of(tag) << 24U | 5U, hash_bits);
-    page.bits(1U << 20U | 8U | static_cast<unsigned>(accepted), hash_bits);
-    spare.disk.records["console/keys/0"] = std::move(page).take();
-    spare.disk.entries[1] = encode_stored(with_former_tag(entry_of(keyed("a")), tag));
-    spare.boot();
-    spare.sync();
-    spare.boot();
-    EXPECT_FALSE(spare.disk.records.contains("console/keys/0"));
-    EXPECT_EQ(spare.progress(spare.submit(keyed("a"))).index, 1U);
-    EXPECT_FALSE(spare.offer(keyed("b")).repeated);
-}
-
-TEST(RetrySpelling, ATagThatHashedTheFormerSpellingHoldsBeforeAndAfterARestart) {
-    Directory directory;
-    directory.add({gate, "", {"\u00e9cluse"}});
-    Submission first = keyed("a");
-    first.urgent = true;
-    first.expiry.reset();
-    first.zone = first.subject = "\u00c9cluse";
-    Entry entry = entry_of(first);
-    entry.zone.value().size = 1;
-    entry.retry_tag = former_tags_of(first, 0)[1];
-    const StoredEntry stored{.kind = MessageKind::extended, .body = seal(entry).body};
-    Submission retry = first;
-    ASSERT_EQ(complete_address(retry, RosterLog{FoundingRoster{directory}}), std::nullopt);
-
-    ConsoleRig searched;
-    searched.deliver(stored);
-    EXPECT_TRUE(searched.offer(retry).repeated);
-
-    ConsoleRig searching;
-    const Ticket ticket = searching.submit(retry);
-    searching.boot();
-    searching.deliver(stored);
-    searching.admit(CommandId{.stamp = 5});
-    EXPECT_EQ(searching.state(ticket), accepted);
 }
 
 TEST_F(Retry, TagsNeverChange) {
     const Submission named = keyed("shift2-14", "open", {gate});
     const Submission keyless{.payload = Bytes(200)};
-    EXPECT_THAT(former_tags_of(named, 0), ElementsAre(1708227794648U, 52140394733451U, 52140394733451U));
-    EXPECT_THAT(former_tags_of(keyless, 744288704161), ElementsAre(63346125071684U, 423257256U, 423257256U));
     EXPECT_THAT((std::array{tag_of(named, NodeId{1}, 0).hash, tag_of(keyless, NodeId{1}, 744288704161).hash,
-                            mark_of(tag_of(keyed(uuid(1)), NodeId{1}, 0), named.payload),
-                            name_of_list(named.payload)}),
-                ElementsAre(16859585607668U, 20500378031211U, 4868354636359U, 38557285713160U));
+                            mark_of(tag_of(keyed(uuid(1)), NodeId{1}, 0), named.payload)}),
+                ElementsAre(16859585607668U, 20500378031211U, 4868354636359U));
 }
 
 // A few commands and their retries, at three machines that copy, lose and damage one console's disk. All may
@@ -1261,10 +807,9 @@ private:
     struct Command {
         Submission submission;
         std::size_t tries = 0;
-        std::set<std::size_t> denied;  // the tries that were called expired or cancelled
+        std::set<std::size_t> denied;  // the tries that were called expired
         std::set<std::size_t> logged;
         std::optional<LogIndex> index;  // of the one that counts
-        std::set<std::size_t> passers;  // the urgent commands to the gate that were tried after it
 
         [[nodiscard]] bool was_denied_in_error() const {
             return !logged.empty() && !denied.empty() && *logged.begin() <= *denied.rbegin();
@@ -1287,11 +832,6 @@ private:
             command.submission.first_try = command.tries == 0 && random_.chance(0.7);
             tries_.try_emplace(machine.offer(command.submission).command.ticket,
                                Try{number, command.tries++});
-            for (Command& older : commands_) {
-                if (older.tries > 0 && command.submission.urgent && !command.submission.targets.empty()) {
-                    older.passers.insert(number);
-                }
-            }
         }
     }
 
@@ -1312,26 +852,20 @@ private:
                 .stamp = machine.source.stamp, .kind = draft->kind, .body = std::move(draft->body)};
             const Ticket ticket = machine.console->book().find_stamped(entry.stamp).back()->progress.ticket;
             if (source_ == place) {
-                const bool is_lone = is_lone_countermand(open_entry(1, entry).payload);
-                flights_.push_back({machine.source, std::move(entry), is_lone ? Try{} : tries_.at(ticket)});
+                flights_.push_back({machine.source, std::move(entry), tries_.at(ticket)});
             }
             ++clock_;
         }
     }
 
-    // It counts exactly if it is the first, unless a countermand has named it. An urgent one yields only to
-    // a later one that counts.
+    // It counts exactly if it is the first.
     void check_entry(const Entry& entry, Try attempt) {
         Command& command = commands_[attempt.command];
         RC_ASSERT(entry.repeat_of == command.index);
         if (entry.verdict == Verdict::applies) {
             command.index = entry.index;
-            has_cancelled_ = has_cancelled_ || !entry.overtaken.empty();
         }
-        const bool follows_urgent = std::ranges::any_of(
-            command.passers, [this](std::size_t number) { return commands_[number].index.has_value(); });
-        RC_ASSERT(command.index.has_value() ||
-                  ((command.submission.urgent ? follows_urgent : has_cancelled_) && !entry.targets.empty()));
+        RC_ASSERT(command.index.has_value());
         command.logged.insert(attempt.number);
         RC_ASSERT(!command.was_denied_in_error());
     }
@@ -1341,11 +875,7 @@ private:
             return;
         }
         const Flight& flight = flights_.front();
-        if (const Entry entry = reader_.deliver(flight.entry); is_lone_countermand(entry.payload)) {
-            has_cancelled_ = true;
-        } else {
-            check_entry(entry, flight.attempt);
-        }
+        check_entry(reader_.deliver(flight.entry), flight.attempt);
         log_.push_back(flight.entry);
         last_ = flight.id;
         if (source_) {
@@ -1366,13 +896,10 @@ private:
 
     void check_answers(ConsoleRig& machine) {
         for (const CommandUpdate& update : machine.console->book().take_updates()) {
-            if (is_lone_countermand(machine.console->report(update.ticket).value().submission.payload)) {
-                continue;
-            }
             const Try attempt = tries_.at(update.ticket);
             Command& command = commands_[attempt.command];
             RC_ASSERT(update.state != accepted || !command.logged.empty());
-            if (update.state == expired || update.state == cancelled) {
+            if (update.state == expired) {
                 command.denied.insert(attempt.number);
                 RC_ASSERT(!command.was_denied_in_error());
             }
@@ -1382,7 +909,6 @@ private:
     Random random_;
     std::array<ConsoleRig, 3> machines_{ConsoleRig{1}, ConsoleRig{2}, ConsoleRig{3}};
     ConsoleRig reader_{4, NodeId{9}};
-    bool has_cancelled_ = false;
     std::vector<Command> commands_;
     std::map<Ticket, Try> tries_;
     std::optional<std::size_t> source_;

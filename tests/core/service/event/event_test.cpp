@@ -8,22 +8,24 @@ namespace emberline {
 namespace {
 
 UnitEvent fire() {
-    return {NodeId{7}, EventId{99}, "FIRE 91C", std::chrono::seconds{3}};
+    return {NodeId{7}, EventId{99}, "FIRE 91C", std::chrono::seconds{3}, 5};
 }
 
 TEST(Event, OnlyItsUnitsKeyOpensItAndNoWordCanChange) {
     const PairKey key{1};
-    const TargetReceipt sealed = seal_event(key, fire(), 5);
+    const TargetReceipt sealed = seal_event(key, fire());
     const UnitEvent opened = open_event(key, sealed).value();
     EXPECT_TRUE(opened.is(fire()));
     EXPECT_EQ(opened.text, fire().text);
+    EXPECT_EQ(opened.raised_before, 5U);
     EXPECT_LE(opened.age, fire().age);
     EXPECT_FALSE(open_event(PairKey{2}, sealed));
 
-    std::array changed{sealed, sealed, sealed};
+    std::array changed{sealed, sealed, sealed, sealed};
     changed[0].state.rest = "all clear";
     changed[1].event = EventId{100};
     changed[2].place = 8;
+    changed[3].index = 6;
     for (const TargetReceipt& forged : changed) {
         EXPECT_FALSE(open_event(key, forged));
     }
@@ -50,7 +52,7 @@ TEST(Event, ABulletinThatAnEarlierReleaseSavedIsStillRead) {
     out.raw(Bytes(signature_bytes));
     const UnitEvent read = events_in(out.bytes()).at(0);
     EXPECT_EQ(read.text, fire().text);
-    EXPECT_FALSE(read.heard_before);
+    EXPECT_FALSE(read.raised_before);
 }
 
 }  // namespace

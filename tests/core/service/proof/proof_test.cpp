@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "core/service/admin/admin_record.h"
 #include "core/service/command/command_pack.h"
-#include "core/service/command/countermand.h"
 #include "core/service/proof/authority.h"
 #include "core/service/proof/verifier.h"
 #include "core/support/console_rig.h"
@@ -109,14 +109,14 @@ TEST_F(Proofs, EachCommandGetsTheStrongestThatNeedsNoFurtherFrame) {
     EXPECT_EQ(proof_and_frames(of_length(140, {gate})), Pair(ProofKind::signature, 1));
     EXPECT_EQ(proof_and_frames(of_length(160)), Pair(ProofKind::none, 1));
     EXPECT_EQ(proof_and_frames(of_length(220)), Pair(ProofKind::none, 1));
-    EXPECT_EQ(proof_and_frames(of_length(216, {gate})), Pair(ProofKind::macs, 1));
+    EXPECT_EQ(proof_and_frames(of_length(214, {gate})), Pair(ProofKind::macs, 1));
     EXPECT_EQ(proof_and_frames(of_length(200, {gate, siren})), Pair(ProofKind::macs, 1));
     EXPECT_EQ(proof_and_frames(of_length(216, {gate, siren})), Pair(ProofKind::signature, 2));
     EXPECT_EQ(proof_and_frames(of_length(200, {added_since})), Pair(ProofKind::signature, 2));
     EXPECT_EQ(proof_and_frames(of_length(command_bytes_max)), Pair(ProofKind::signature, 5));
 }
 
-TEST_F(Proofs, AShortUrgentCommandIsSignedHoweverManyItOvertakes) {
+TEST_F(Proofs, AShortUrgentCommandIsSignedHoweverManyItPasses) {
     Submission urgent = of_length(5, {gate});
     urgent.urgent = true;
     std::vector<Submission> submissions;
@@ -150,7 +150,7 @@ TEST_F(Proofs, ASenderOrAMeshCanDemandOne) {
     EXPECT_EQ(ConsoleRig{}.offer(demanding).refusal, Refusal::invalid);
 }
 
-TEST_F(Proofs, OneThatItsSenderDemandsHoldsEverywhereThoughItHasATarget) {
+TEST_F(Proofs, AProofThatItsSenderDemandsHoldsEverywhereThoughItHasATarget) {
     Submission demanding = of_length(200, {gate});
     demanding.demands_proof = true;
     order(stamp({demanding}));
@@ -199,7 +199,7 @@ TEST_F(Proofs, HoldOnlyForTheirStampConsoleAndMesh) {
     EXPECT_THAT(findings_at(elsewhere), Each(forged));
 }
 
-TEST_F(Proofs, OneThatIsMissingOrTooWeakIsForgedEverywhere) {
+TEST_F(Proofs, AProofThatIsMissingOrTooWeakIsForgedEverywhere) {
     inject({.payload = bytes_of("open"), .targets = {gate}});
     inject({.payload = Bytes(200), .targets = {gate}});
     inject({.payload = bytes_of("open")});
@@ -213,7 +213,11 @@ TEST_F(Proofs, OneThatIsMissingOrTooWeakIsForgedEverywhere) {
 
 TEST_F(Proofs, ALoneCountermandOfAnyLengthNeedsASignature) {
     for (const std::size_t marks : {1U, 30U}) {
-        inject({.payload = lone_countermand({.targets = {gate}, .overtaken = std::vector<TryMark>(marks)})});
+        BitWriter lone;  // as disk format 5 has it
+        lone.number(0);
+        lone.number(0);
+        lone.raw(seal({.payload = {0}, .targets = {gate}, .overtaken = std::vector<TryMark>(marks)}).body);
+        inject({.payload = mark_key_list(lone.bytes())});
     }
     EXPECT_THAT(findings_at(siren), ElementsAre(forged, forged));
 }
@@ -227,7 +231,8 @@ TEST_F(Proofs, OneTargetCannotMakeAnothersMac) {
 
 TEST_F(Proofs, APackHasOneSignatureWhichOutlivesARefill) {
     const Message pack = stamp({of_length(20), of_length(20, {gate}), of_length(20), of_length(20)});
-    EXPECT_LT(pack.body.size(), 4 * 30 + signature_bytes);
+    constexpr std::size_t span_and_giver = 8;
+    EXPECT_LT(pack.body.size(), 4 * 30 + span_and_giver + signature_bytes);
     order(pack);
     EXPECT_THAT(findings_at(siren), ElementsAre(authentic, authentic, authentic, authentic));
 
@@ -252,6 +257,39 @@ TEST_F(Proofs, APackCannotBeCutOrShuffled) {
         order(message);
     }
     EXPECT_THAT(findings_at(gate), testing::AllOf(testing::SizeIs(12), Each(forged)));
+}
+
+TEST_F(Proofs, OnlyACommandThatCanSupersedeNothingLosesItsGiverToSaveAFrame) {
+    const auto keeps_giver = [&](std::size_t bytes, std::string topic) {
+        Entry entry{.stamp = 900,
+                    .payload = Bytes(bytes),
+                    .targets = {gate},
+                    .retry_tag = packed({.is_checked = true}),
+                    .span = Span{890, 890},
+                    .giver = Giver{1, 1, true},
+                    .topic = std::move(topic)};
+        Prover{console.config, console.trust}.fit_to_frame(entry, false);
+        return entry.giver.has_value();
+    };
+    EXPECT_TRUE(keeps_giver(200, ""));
+    EXPECT_FALSE(keeps_giver(211, ""));
+    EXPECT_TRUE(keeps_giver(211, "gate"));
+    EXPECT_TRUE(keeps_giver(230, ""));
+}
+
+TEST_F(Proofs, OnlyACommandThatIsPromptOrCanSupersedeNothingLosesItsOtherClocksToSaveAFrame) {
+    for (const auto& [topic, start] :
+         {std::pair<std::string, Stamp>{"", 100}, {"gate", 100}, {"gate", 880}}) {
+        Entry entry{.stamp = 900,
+                    .payload = Bytes(200),
+                    .targets = {gate},
+                    .span = Span{start, 890, {{ClockName{1}, 500, 500}, {ClockName{2}, 70, 70}}},
+                    .giver = Giver{1, 1, true},
+                    .topic = topic};
+        Prover{console.config, console.trust}.fit_to_frame(entry, false);
+        EXPECT_EQ(entry.span.value().on_clocks.empty(), topic.empty() || start > 100);
+        EXPECT_TRUE(entry.giver);
+    }
 }
 
 TEST_F(Proofs, APackPastTheCapIsForged) {

@@ -5,7 +5,6 @@
 #include "core/service/receipt/receipt_writer.h"
 #include "core/support/console_rig.h"
 #include "core/support/log_rig.h"
-#include "core/wire/unicast.h"
 
 namespace emberline {
 namespace {
@@ -185,7 +184,7 @@ TEST(Receipts, ALateStarterVouchesForNothingBeforeItsFirstIndex) {
     EXPECT_EQ(receipt_in(notice, 51), delivered);
 }
 
-TEST(Receipts, NorDoesItTellWhatItHadReportedOfALogThatMayBeAnother) {
+TEST(Receipts, AUnitDoesNotTellWhatItHadReportedOfALogThatMayBeAnother) {
     Target target;
     target.deliver(sent_to({gate}));
     target.report({1, Outcome::done});
@@ -212,6 +211,7 @@ TEST(Receipts, AConsoleNeverTakesOneBack) {
     console.admit();
     const Ticket ticket = console.submit(lasting("close", {gate, NodeId{8}}));
     const Draft draft = console.stamp().value();
+    console.log.judged.index = 5;
     console.console->on_own_entry(5, {.stamp = console.source.stamp, .kind = draft.kind, .body = draft.body});
     enter_receipts(console.console->book(), gate, {.through = 5});
     EXPECT_EQ(console.progress(ticket).receipts.front().state, unknown) << "a restart would lose it";
@@ -317,7 +317,7 @@ TEST(Receipts, ARequestBringsAnOldOutcomeBackByFloodUnlessTheConsoleOrTheMeshHas
     EXPECT_EQ(receipt_in(notice.value(), 2), done);
 }
 
-TEST(Receipts, OneThatOutrunsTheConsolesOwnLogWaitsThereForItsEntry) {
+TEST(Receipts, AReceiptThatOutrunsTheConsolesOwnLogWaitsThereForItsEntry) {
     LogRig console;
     LogRig same;
     same.append(sent_to({gate, NodeId{8}}));
@@ -413,10 +413,13 @@ TEST(Receipts, AnOutcomeBringsTheStateWhateverItSharesWithTheCommand) {
         target.deliver(sent_to({gate}));
         target.report({1, Outcome::done});
         BitWriter out;
-        write_receipt(out, {}, unicasts_of(target).begin()->second);
+        const TargetReceipt sent = unicasts_of(target).begin()->second;
+        code_statement(out, sent);
         BitReader in{out.bytes()};
+        TargetReceipt heard{.index = sent.index, .mac = sent.mac};
+        code_statement(in, heard);
         ReceiptInbox inbox = inbox_at(sender);
-        inbox.add(read_receipt(in, {}));
+        inbox.add(heard);
         const DatedState told = inbox.take(*target.log.log).at(0).second.state.value();
         EXPECT_EQ(told.text, target.state.text);
         EXPECT_EQ(told.at, text.empty() ? 10 : 506);
@@ -475,7 +478,7 @@ TEST(ReceiptRequests, AConsoleThatHasJustBootedAsksAtOnceAndAgainSoonIfThatHelpe
     EXPECT_EQ(requests.look(Instant{30s}, {open[1]}, 1000), ReceiptRequest{open[1]});
 }
 
-TEST(ReceiptRequests, OneThatStaysOpenDelaysNoOther) {
+TEST(ReceiptRequests, AReceiptThatStaysOpenDelaysNoOther) {
     for (const OpenReceipt& stale : {OpenReceipt{gate, 1, true}, OpenReceipt{NodeId{8}, 1}}) {
         ReceiptRequests requests;
         Instant now;
@@ -508,6 +511,35 @@ TEST(ReceiptRequests, CommandsToADeadTargetCostOneFloodAMinute) {
     EXPECT_EQ(floods, 10);
 }
 
+TEST(ReceiptRequests, AfterAFireAllConsolesShareOneRationUnlessTheirRequestsAreAnswered) {
+    for (const bool are_answered : {false, true}) {
+        std::vector<ReceiptRequests> consoles(12);
+        std::set<const ReceiptRequests*> askers;
+        ReceiptRequest open;
+        int floods = 0;
+        for (Instant now; now < Instant{2min}; now += 2500ms) {
+            open.push_back({static_cast<NodeId>(100 + open.size()), open.size() + 1});
+            for (ReceiptRequests& console : consoles) {
+                if (console.look(now, open, 1000).empty()) {
+                    continue;
+                }
+                ++floods;
+                askers.insert(&console);
+                for (ReceiptRequests& other : consoles) {
+                    if (&other != &console) {
+                        other.count_request(now);
+                    }
+                    if (are_answered) {
+                        other.count_answer(now);
+                    }
+                }
+            }
+        }
+        EXPECT_EQ(floods > 10, are_answered) << floods;
+        EXPECT_GE(askers.size(), are_answered ? 12U : 7U) << "none takes every turn";
+    }
+}
+
 TEST(ReceiptRequests, MoreThanOneRequestHoldsTakeTurns) {
     ReceiptRequest open;
     for (LogIndex index = 1; index <= 3 * request_receipts_max; ++index) {
@@ -536,7 +568,7 @@ TEST(ReceiptRequests, OutcomesThatNobodyReportsDoNotCrowdOutAnUnknownReceipt) {
     EXPECT_GE(late_requests, 3);
 }
 
-TEST(ReceiptRequests, NorDoOutcomesThatWereNeverAskedFor) {
+TEST(ReceiptRequests, OutcomesThatWereNeverAskedForDoNotCrowdOutAnUnknownReceipt) {
     ReceiptRequest open{{NodeId{1}, 1}};
     for (std::uint16_t id = 2; id <= 600; ++id) {
         open.push_back({NodeId{id}, 1, true});

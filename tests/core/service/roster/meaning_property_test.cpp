@@ -12,7 +12,6 @@
 #include "core/service/read/entry_search.h"
 #include "core/service/roster/node_roster.h"
 #include "core/support/log_rig.h"
-#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -246,8 +245,6 @@ TEST(RosterMeaning, ANewUnitTakesARetiredOnesName) {
     roster.apply(4, Enrolment{.id = gates[4], .incarnation = {1}, .label = UnitLabel{gates[4], "b"}});
     EXPECT_TRUE(roster.may_have_heir(gates[0], 1, 5));
     EXPECT_TRUE(roster.may_have_heir(gates[1], 2, 5));
-    // Its console knew of the retirement, which states no name, like those of release 3.0.0.
-    expect_open_bug([&] { EXPECT_TRUE(roster.may_have_heir(gates[0], 2, 5)); });
 }
 
 TEST(RosterMeaning, ARetirementTellsRelaysWhichNameMayPassOn) {

@@ -3,11 +3,13 @@
 #include <gmock/gmock.h>
 
 #include "core/base/short_text.h"
+#include "core/migrate/former_verdicts.h"
 #include "core/service/admin/amendments.h"
 #include "core/service/proof/crypto.h"
 #include "core/service/read/entry_search.h"
 #include "core/service/roster/addressing.h"
 #include "core/support/log_rig.h"
+#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -105,6 +107,23 @@ protected:
     RosterRig whole;
 };
 
+TEST_F(RosterAtNode, AStoredCommandStaysOverriddenWhereAChangeBroughtItBehindAnUrgentOne) {
+    boot();
+    append(bytes_of("first"));
+    append(sign_amendments(RosterLog{config}, {{{gate, "", {"north"}}}}, {}, authority).at(0));
+    Entry by_id{.index = 3, .targets = {gate}, .passed_by = {code_of("north")}};
+    EXPECT_EQ(reading(by_id), Verdict::overridden);
+    by_id.passed_by = {code_of("east")};
+    EXPECT_EQ(reading(by_id), Verdict::applies);
+    Entry to_north = to_zone("north", 3);
+    to_north.passed_by = {code_of("south")};
+    EXPECT_EQ(reading(to_north), Verdict::overridden);
+    to_north.roster_number = 1;
+    EXPECT_EQ(reading(to_north), Verdict::applies);
+    EXPECT_EQ(may_share_a_target(roster.value(), {.index = 1, .targets = {gate}}, to_north), true);
+    EXPECT_EQ(may_share_a_target(roster.value(), {.index = 1, .targets = {NodeId{8}}}, to_north), false);
+}
+
 TEST_F(RosterAtNode, ALateStartKnowsItsZonesOnlyOnceItsDigestMatches) {
     boot();
     start_late_at(whole);
@@ -121,7 +140,7 @@ TEST_F(RosterAtNode, ALateStartKnowsItsZonesOnlyOnceItsDigestMatches) {
     EXPECT_EQ(reading(to_zone("north", 4)), Verdict::applies);
 }
 
-TEST_F(RosterAtNode, AnAnswerOfAnotherLogOrHistoryProvesNothing) {
+TEST_F(RosterAtNode, AnAnswerOfAnotherLogProvesNothing) {
     boot();
     start_late_at(whole);
     RosterRig stray;
@@ -130,12 +149,6 @@ TEST_F(RosterAtNode, AnAnswerOfAnotherLogOrHistoryProvesNothing) {
     stray.hear(*this);
     ASSERT_FALSE(stray.gossip.notices().begin()->second.body.empty());
     hear(stray);
-    EXPECT_TRUE(roster->watch().may_lack_some());
-
-    hear(whole);
-    whole.hear(*this);
-    roster->enter_history(9);
-    hear(whole);
     EXPECT_TRUE(roster->watch().may_lack_some());
 }
 
@@ -164,7 +177,7 @@ TEST_F(RosterAtNode, AMoveThatWasCarriedKeepsItsDates) {
     }
 }
 
-TEST_F(RosterAtNode, OneThatHadNoDateYetIsInDoubtUntilTheRosterIsRestated) {
+TEST_F(RosterAtNode, AMoveThatHadNoDateYetIsInDoubtUntilTheRosterIsRestated) {
     save_carried_move(std::nullopt);
     boot("north", 1);
     append(bytes_of("sixth"));
@@ -240,6 +253,18 @@ TEST_F(RosterAtNode, AClaimOfAnEarlierReleaseStillBreaksAConditionAndIsStillFoun
     EntrySearch search{{.subject = former_name(typed)}, 1, 4, 9};
     ASSERT_EQ(search.advance(*node.log, *roster), EntrySearch::Progress::finished);
     EXPECT_THAT(search.found(), testing::ElementsAre(4, 3, 2, 1));
+}
+
+TEST_F(RosterAtNode, OpenBugAListOfAnEarlierReleaseIsFoundByAZoneWhoseNameHadNoRoom) {
+    boot("south");
+    node.append({.payload = bytes_of("close"),
+                 .targets = {gate},
+                 .by_name = true,
+                 .wording = Wording{.zones = {"north"}, .members = {gate}}});
+    node.sync();
+    EntrySearch search{{.zone = "south"}, 1, 1, 9};
+    ASSERT_EQ(search.advance(*node.log, *roster), EntrySearch::Progress::finished);
+    expect_open_bug([&] { EXPECT_THAT(search.found(), testing::ElementsAre(1)); });
 }
 
 }  // namespace

@@ -2,7 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "core/transport/collect/progress_memory.h"
+#include <ranges>
+
 #include "core/transport/collect/routed.h"
 #include "core/wire/frame_head.h"
 
@@ -101,13 +102,15 @@ TEST_F(AnypathForwarderStory, MoreUnicastsThanItCanHoldAreDroppedAndLaterOnesSti
     EXPECT_TRUE(anypath_forwarder.take_turn(long_after));
 }
 
-TEST(ProgressMemory, WhenFullItForgetsTheOldestWhichThenPassesForNew) {
-    ProgressMemory<int> memory{2, long_after};
-    for (const int unicast : {1, 2, 3}) {
-        memory.note(unicast, 5, 0);
-    }
-    EXPECT_EQ(memory.note(3, 5, 0), 5);
-    EXPECT_EQ(memory.note(1, 5, 0), level_max);
+TEST_F(AnypathForwarderStory, WhenItsMemoryIsFullItForgetsTheOldestWhichThenPassesForNew) {
+    const auto is_new = [&](int serial) {
+        const UnicastFrame frame{{static_cast<std::uint16_t>(serial), {}}, 100, {}, load};
+        return anypath_forwarder.hear(frame, 10, true).has_value();
+    };
+    constexpr int many = 100;
+    EXPECT_TRUE(std::ranges::all_of(std::views::iota(0, many), is_new));
+    EXPECT_FALSE(is_new(many - 1));
+    EXPECT_TRUE(is_new(0));
 }
 
 TEST_F(AnypathForwarderStory, TheNextHopsFrameIsTheAcknowledgement) {
@@ -154,22 +157,22 @@ TEST_F(AnypathForwarderStory, AnOldUnicastDoesNotSwallowANewOneWithItsSerial) {
     EXPECT_TRUE(anypath_forwarder.take_turn(401).value().frame.unicast);
 }
 
-TEST_F(AnypathForwarderStory, AReceiptIsNotLeftToNoiseAndIsHandedBackIfNobodyTakesIt) {
-    here.meet_at({}, next_hop, {.consoles = {{4}}});
-    const TargetReceipt receipt{.index = 7};
-    anypath_forwarder.start({0, true}, receipt, 10);
-    const Duration late = anypath_forwarder.take_turn(10).value().delay_steps * delay_step;
-    anypath_forwarder.note_air_time(air_time(40));
-    anypath_forwarder.hear_noise(11, late, air_time(40));
-    EXPECT_GT(frames_from(12), 0);
-    EXPECT_EQ(std::get<TargetReceipt>(anypath_forwarder.take_given_up().at(0).second), receipt);
-}
+TEST_F(AnypathForwarderStory, WhoeverSendsHearsOrSensesAHopLeavesItTheNextTwoSlots) {
+    const auto slots_left_after = [&](Slot slot) {
+        return std::ranges::count_if(std::views::iota(slot + 1, slot + 9),
+                                     [&](Slot next) { return anypath_forwarder.is_passing(next); });
+    };
+    start_and_send();
+    EXPECT_EQ(slots_left_after(10), 2);
+    std::ignore = anypath_forwarder.hear(handed_to({rival}), 20, false);
+    EXPECT_EQ(slots_left_after(20), 2);
+    anypath_forwarder.hear_noise(30, {}, air_time(40));
+    EXPECT_EQ(slots_left_after(30), 2);
 
-TEST_F(AnypathForwarderStory, ClocksForAConsoleThatDoesNotAnswerAreSoonHandedBack) {
-    here.meet_at({}, next_hop, {.consoles = {{4}}});
-    anypath_forwarder.start({0, true}, ClockUnicast{{{1, {8, 0}}}}, 10);
-    EXPECT_LT(frames_from(10), 6);
-    EXPECT_EQ(anypath_forwarder.take_given_up().size(), 1U);
+    std::ignore = anypath_forwarder.hear({.id = id}, 40, false);
+    EXPECT_EQ(slots_left_after(40), 0) << "nothing follows an acknowledgement";
+    anypath_forwarder.hear_noise(50, {}, air_time(200));
+    EXPECT_EQ(slots_left_after(50), 0) << "that was a flood's frame";
 }
 
 TEST_F(AnypathForwarderStory, ClocksThatQueueUpLeaveTogetherAsFarAsTheyFit) {
@@ -189,16 +192,6 @@ TEST_F(AnypathForwarderStory, ClocksThatAnotherHasTakenAlongAreDropped) {
         anypath_forwarder.hear({id, 50, {rival}, ClockUnicast{{{1, {8, 0}}, {2, {8, 0}}}}}, 8, false);
     EXPECT_TRUE(anypath_forwarder.next_slot());
     std::ignore = anypath_forwarder.hear({id, 50, {rival}, ClockUnicast{{mine, {2, {16, 0}}}}}, 9, false);
-    EXPECT_FALSE(anypath_forwarder.next_slot());
-}
-
-TEST_F(AnypathForwarderStory, AChangeOfViewHandsBackOnlyReceipts) {
-    anypath_forwarder.start(id.target, load, 10);
-    anypath_forwarder.start({0, true}, TargetReceipt{}, 20);
-    anypath_forwarder.clear();
-    const auto given_up = anypath_forwarder.take_given_up();
-    ASSERT_EQ(given_up.size(), 1U);
-    EXPECT_TRUE(std::holds_alternative<TargetReceipt>(given_up.front().second));
     EXPECT_FALSE(anypath_forwarder.next_slot());
 }
 

@@ -61,7 +61,7 @@ TEST_F(AskerStory, TheEchoOfAFlashThatItHasIsNoReasonToAsk) {
     EXPECT_EQ(asks(), 0);
 }
 
-TEST_F(AskerStory, ItAsksWhileANeighbourIsAhead) {
+TEST_F(AskerStory, ANodeAsksWhileANeighbourIsAhead) {
     asker.hear_committed(now, index, 3);
     EXPECT_EQ(asks([&](Slot slot) {
                   here.node.advance_to(3);
@@ -70,15 +70,8 @@ TEST_F(AskerStory, ItAsksWhileANeighbourIsAhead) {
               1);
 }
 
-TEST_F(AskerStory, AYoungMessageIsGivenTimeToComeAndAnOldOneIsNot) {
-    asker.follow(now, Asker::Lack::young);
-    const Slot patient = asker.asks_at().value();
-    asker.follow(now, Asker::Lack::old);
-    EXPECT_LT(asker.asks_at().value() + 20, patient);
-}
-
-TEST_F(AskerStory, ItAsksForAnOldMessageAndMoreOftenIfACollectionWaitsForIt) {
-    asker.follow(now, Asker::Lack::old);
+TEST_F(AskerStory, ANodeAsksForAMessageAndMoreOftenIfACollectionWaitsForIt) {
+    asker.follow(now, Asker::Lack::own);
     const int for_itself = asks();
     EXPECT_GT(for_itself, 0);
 
@@ -114,7 +107,7 @@ TEST_F(AskerStory, ANamedNodeAnswersInItsTurnWithWhatIsLackingUnlessAnotherHas) 
     EXPECT_FALSE(asker.answer());
 }
 
-TEST_F(AskerStory, OneThatIsNotNamedOrHasNothingStaysSilent) {
+TEST_F(AskerStory, ANodeThatIsNotNamedOrHasNothingStaysSilent) {
     asker.hear_ask(now, {.answerers = {neighbour}}, true);
     asker.hear_ask(now, {.answerers = {Routed::self}}, false);
     EXPECT_FALSE(asker.answer());
@@ -122,7 +115,7 @@ TEST_F(AskerStory, OneThatIsNotNamedOrHasNothingStaysSilent) {
     EXPECT_FALSE(asker.answer().value().generations);
 }
 
-TEST(Ask, ItComesBackExactly) {
+TEST(Ask, AnAskComesBackExactly) {
     const Origin origin{.slot = 5'000'000};
     const Ask ask{{NodeId{65535}, NodeId{2}}, 4'999'000, epoch_of(origin.slot) - 2, {0, 300, 1}};
     BitWriter out;

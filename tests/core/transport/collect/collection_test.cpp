@@ -14,14 +14,13 @@ constexpr Stamp stamp = 641;
 constexpr unsigned wait_steps = 30;
 constexpr Slot wait = wait_steps * clock_step;
 constexpr Target hub_target{0};
-constexpr Target parent{1, true};
+constexpr Target nearest{1, true};
 
 // One message waits. Console 1 lies on the way to the hub, and console 2 behind this node.
 class CollectionStory : public ::testing::Test {
 public:
     CollectionStory() {
-        decide(stamp - 20);
-        decide(stamp - 10);  // by now the wait is no news
+        decide(stamp - 10);
         arrive(stamp);
         start = plan.start_after(0).value();
     }
@@ -35,7 +34,7 @@ public:
         plan.follow({{.tally = {through, 0}}, wait_steps});
     }
 
-    void meet() { here.meet_at({}, NodeId{2}, {{{12, 5}, {6, 7}, {6, 7}}, {{6, 12}, {4, 8}, {5, 17}}}); }
+    void meet() { here.meet_at({}, NodeId{2}, {{{12, 5}, {6, 7}, {6, 7}}, {{6}, {4}, {5}}}); }
 
     // Runs `tend` in each slot, and returns the unicasts that left, each acknowledged at once.
     std::vector<UnicastFrame> run(Slot until, const std::function<void(Reminder&)>& tend) {
@@ -60,23 +59,16 @@ public:
     std::uint16_t places = 0;
 };
 
-TEST_F(CollectionStory, ItStartsWhenTheOldestMessageHasWaitedAndAgainIfNoOutcomeComes) {
+TEST_F(CollectionStory, ACollectionStartsWhenTheOldestMessageHasWaitedAndAgainIfNoOutcomeComes) {
     EXPECT_EQ(start, step_at_or_after(stamp + wait));
     EXPECT_GT(plan.start_after(start), start + 150);
     decide(start);
     EXPECT_FALSE(plan.start_after(start));
 }
 
-TEST_F(CollectionStory, AnUrgentStampACrowdOfMessagesOrALullCutsTheWaitShort) {
+TEST_F(CollectionStory, AnUrgentStampOrALullCutsTheWaitShort) {
     arrive(stamp + clock_step - 1);
     EXPECT_LT(plan.start_after(0), stamp + wait / 2);
-
-    decide(stamp + 100);
-    for (Stamp next = stamp + 104; next < stamp + 104 + 16 * clock_step; next += clock_step) {
-        EXPECT_EQ(plan.start_after(0).value_or(start + 104), start + 104);
-        arrive(next);
-    }
-    EXPECT_LT(plan.start_after(0), start + 104);
 
     decide(stamp + 400);
     arrive(stamp + 4000);
@@ -88,26 +80,6 @@ TEST_F(CollectionStory, ANodeThatTookPartLateIsInStepForTheNext) {
     arrive(start + 43);
     EXPECT_EQ(plan.start_after(start), step_at_or_after(start + 3 + wait));
     EXPECT_EQ(plan.start_after(start + 24), plan.start_after(start));
-}
-
-TEST_F(CollectionStory, OneServesAllTheMessagesThatABusySpellHasLeft) {
-    arrive(start + 3);
-    const Slot resumed = start + 2 * wait;
-    plan.put_off_until(resumed);
-    EXPECT_EQ(plan.start_after(0), resumed);
-    EXPECT_GT(plan.start_after(resumed), resumed + 150);
-}
-
-TEST_F(CollectionStory, ANewWaitMovesNoStartThatMayComeBeforeAllHaveHeardOfIt) {
-    decide(start - 100);
-    arrive(start - 99);
-    const auto soon = plan.start_after(0);
-    plan.follow({{.tally = {start - 1, 0}}, 2 * wait_steps});
-    EXPECT_EQ(plan.start_after(0), soon);
-
-    here.node.known.stable = start;
-    arrive(start + 1);
-    EXPECT_EQ(plan.start_after(0), step_at_or_after(start + 1 + 2 * wait));
 }
 
 TEST_F(CollectionStory, ASlightChangeOfTheWaitIsNotAnnounced) {
@@ -173,74 +145,31 @@ public:
     std::uint64_t count = 0;
 };
 
-TEST_F(ConsoleStory, ItSendsOneClockAtTheStartAndAgainIfNoOutcomeComes) {
+TEST_F(ConsoleStory, AConsoleSendsOneClockAtTheStartAndAgainIfNoOutcomeComes) {
     EXPECT_TRUE(run_until(start).empty());
-    EXPECT_EQ(load_of(run_until(start + 100), parent).clocks.at(0).watermark.clock, start);
-    load_of(run_until(start + 300), parent);
+    EXPECT_EQ(load_of(run_until(start + 100), hub_target).clocks.at(0).watermark.clock, start);
+    load_of(run_until(start + 300), hub_target);
 }
 
-TEST_F(ConsoleStory, AClockThatCameLateGoesOnAloneAndIsWaitedForNextTime) {
+TEST_F(ConsoleStory, AClockThatIsHandedOverLateGoesOnAlone) {
     run_until(start + 10);
     clocks.take(ClockUnicast{{{2, {start, 1}}}});
     EXPECT_EQ(load_of(run_until(start + 30), hub_target).clocks.size(), 1U);
-
-    decide(start);
-    arrive(start + 33);
-    const Slot next = plan.start_after(0).value();
-    EXPECT_TRUE(run_until(next + 5).empty());
-    count = 1;
-    EXPECT_TRUE(run_until(next + 12).empty());
-    clocks.take(ClockUnicast{{{2, {next, 2}}}});
-    const ClockUnicast load = load_of(run_until(next + 13), parent);
-    ASSERT_EQ(load.clocks.size(), 2U);
-    EXPECT_EQ(load.clocks[1].watermark, (Watermark{next, 0})) << "a message since the start is left out";
 }
 
 TEST_F(ConsoleStory, AYoungMessageComesWithTheWatermarkBeforeItAndAnOldOneDoesNot) {
     run_until(start - 40);
     count = 1;
-    const SourceClock own = load_of(run_until(start + 100), parent).clocks.at(0);
+    const SourceClock own = load_of(run_until(start + 100), hub_target).clocks.at(0);
     EXPECT_EQ(own.watermark, (Watermark{start, 1}));
     EXPECT_EQ(own.earlier, (Watermark{start - 48, 0}));
-    EXPECT_FALSE(load_of(run_until(start + 300), parent).clocks.at(0).earlier);
-}
-
-TEST_F(ConsoleStory, ItsOwnClockComingBackShowsALoopAndAllGoToTheHub) {
-    run_until(start + 10);
-    const ClockUnicast looped{{{0, {start, 0}}, {1, {start, 0}}}};
-    clocks.take(looped);
-    EXPECT_EQ(load_of(run_until(start + 30), hub_target).clocks.size(), 2U);
-    clocks.take(looped);
-    EXPECT_TRUE(run_until(start + 60).empty());
-}
-
-TEST_F(ConsoleStory, OneThatLearnsOfACollectionLateDoesNotWaitForItsChildren) {
-    run_until(start + 10);
-    clocks.take(ClockUnicast{{{2, {start, 1}}}});
-    decide(start);
-    run_until(start + 2 * wait);
-    arrive(start + 1);
-    load_of(run_until(slot + 1), hub_target);
-}
-
-TEST_F(ConsoleStory, ClocksThatAreHandedToItShowACollectionWhoseMessagesItHasMissed) {
-    buffer = {};
-    EXPECT_TRUE(run_until(start + 10).empty());
-    clocks.take(ClockUnicast{{{2, {start, 1}}}});
-    EXPECT_EQ(load_of(run_until(start + 30), parent).clocks.size(), 2U);
-}
-
-TEST_F(ConsoleStory, SoDoClocksThatItOnlyOverhears) {
-    buffer = {};
-    run_until(start + 10);
-    clocks.overhear(ClockUnicast{{{2, {start, 1}}}});
-    EXPECT_EQ(load_of(run_until(start + 30), parent).clocks.size(), 2U);
+    EXPECT_FALSE(load_of(run_until(start + 300), hub_target).clocks.at(0).earlier);
 }
 
 TEST_F(ConsoleStory, ClocksThatItOverhearsGoAlongWithItsOwnAndNeverAlone) {
     run_until(start);
     clocks.overhear(ClockUnicast{{{2, {start, 1}}}});
-    EXPECT_EQ(load_of(run_until(start + 30), parent).clocks.size(), 2U);
+    EXPECT_EQ(load_of(run_until(start + 30), hub_target).clocks.size(), 2U);
     clocks.overhear(ClockUnicast{{{1, {start, 1}}}});
     EXPECT_TRUE(run_until(start + 100).empty());
 }
@@ -277,7 +206,7 @@ public:
     }
 };
 
-TEST_F(PostStory, ItsFirstConsoleWaitsForAllTheOthersEvenInItsFirstCollection) {
+TEST_F(PostStory, APostsFirstConsoleWaitsForAllTheOthersEvenInItsFirstCollection) {
     run_until(start);
     clocks.take(ClockUnicast{{{2, {start, 1}}}});
     EXPECT_TRUE(run_until(start + 12).empty());
@@ -285,12 +214,24 @@ TEST_F(PostStory, ItsFirstConsoleWaitsForAllTheOthersEvenInItsFirstCollection) {
     EXPECT_EQ(load_of(run_until(start + 13), hub_target).clocks.size(), 3U);
 }
 
-TEST_F(PostStory, ItsFirstConsoleDoesNotWaitLongForADeadOne) {
+TEST_F(PostStory, APostsFirstConsoleDoesNotWaitLongForADeadOne) {
     EXPECT_EQ(load_of(run_until(start + 40), hub_target).clocks.size(), 1U);
 }
 
+TEST_F(PostStory, TheOthersHandTheirClocksToTheFirst) {
+    here.node.view.source_indexes = {NodeId{201}, Routed::self, NodeId{202}};
+    meet();
+    ClockSender second{here.node, here.routes, plan, unicasts, 1};
+    load_of(run(start + 40,
+                [&](Reminder& reminder) {
+                    here.node.known.sources[1] = {step_at_or_before(slot), 0};
+                    second.tend(reminder, 0);
+                }),
+            {0, true});
+}
+
 TEST_F(PostStory, AnotherConsolesCarrierIsNoAcknowledgement) {
-    unicasts.start(parent, ClockUnicast{{{0, {start, 0}}}}, start);
+    unicasts.start(nearest, ClockUnicast{{{0, {start, 0}}}}, start);
     const Duration late = unicasts.take_turn(start).value().delay_steps * delay_step;
     unicasts.note_air_time(air_time(40));
     unicasts.hear_noise(start + 1, late, air_time(40));
@@ -325,7 +266,7 @@ public:
     std::vector<VoteUnicast> votes;
 };
 
-TEST_F(HubStory, ItCallsOnlyTheConsoleThatIsLateAndNotForEver) {
+TEST_F(HubStory, TheHubCallsOnlyTheConsoleThatIsLateAndNotForEver) {
     run_until(start + 10);
     hear_clock(0);
     hear_clock(2);
@@ -333,11 +274,11 @@ TEST_F(HubStory, ItCallsOnlyTheConsoleThatIsLateAndNotForEver) {
     EXPECT_GT(calls.size(), 1U);
     EXPECT_LT(calls.size(), 10U);
     EXPECT_TRUE(
-        std::ranges::all_of(calls, [](const UnicastFrame& call) { return call.id.target == parent; }));
+        std::ranges::all_of(calls, [](const UnicastFrame& call) { return call.id.target == nearest; }));
     EXPECT_TRUE(votes.empty());
 }
 
-TEST_F(HubStory, ItCallsNobodyWhileWatermarksRide) {
+TEST_F(HubStory, TheHubCallsNobodyWhileWatermarksRide) {
     while (slot < start + 100) {
         hub.hold_calls(slot);
         ASSERT_TRUE(run_until(slot + 1).empty());
@@ -345,7 +286,7 @@ TEST_F(HubStory, ItCallsNobodyWhileWatermarksRide) {
     EXPECT_FALSE(run_until(start + 200).empty());
 }
 
-TEST_F(HubStory, ItOpensOneVoteOnceAllClocksHaveComeAndAgainOnlyIfThatSeemsLost) {
+TEST_F(HubStory, TheHubOpensOneVoteOnceAllClocksHaveComeAndAgainOnlyIfThatSeemsLost) {
     here.node.known.holding = {stamp - 8, 0};
     run_until(start + 10);
     EXPECT_TRUE(votes.empty());
@@ -360,7 +301,7 @@ TEST_F(HubStory, ItOpensOneVoteOnceAllClocksHaveComeAndAgainOnlyIfThatSeemsLost)
     EXPECT_GT(votes.size(), 1U);
 }
 
-TEST_F(HubStory, ItNamesAnotherHubOnlyIfThatIsClearlyLessRemote) {
+TEST_F(HubStory, TheHubNamesAnotherHubOnlyIfThatIsClearlyLessRemote) {
     here.node.known.holding = {stamp - 8, 0};
     run_until(start + 10);
     for (const SourceIndex index : {0, 1, 2}) {
@@ -391,12 +332,12 @@ TEST_F(HubStory, ClocksOfConsolesThatStartedALittleSoonerWillDo) {
     EXPECT_EQ(votes.size(), 1U);
 }
 
-TEST_F(HubStory, ItCallsOneConsoleAtATimeAndTheNearestFirst) {
+TEST_F(HubStory, TheHubCallsOneConsoleAtATimeAndTheNearestFirst) {
     std::vector<UnicastFrame> calls;
     while (calls.empty()) {
         calls = run_until(slot + 1);
     }
-    EXPECT_EQ(calls.at(0).id.target, parent);
+    EXPECT_EQ(calls.at(0).id.target, nearest);
     EXPECT_TRUE(run_until(slot + 10).empty());
     EXPECT_EQ(run_until(slot + 10).at(0).id.target, (Target{2, true}));
 }
@@ -409,7 +350,7 @@ TEST_F(HubStory, AnUrgentMessageThatAVoteLeftOutGetsAnotherAtOnceAndAnOrdinaryOn
     arrive(start - 65);
     here.node.known.holding = {start, 3};
     run_until(start + 30);
-    decide(start - young_stamps);
+    decide(start - 80);
     run_until(start + 100);
     EXPECT_EQ(votes.size(), 1U);
     arrive(start - 64);

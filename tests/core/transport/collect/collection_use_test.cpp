@@ -37,21 +37,27 @@ TEST_F(CollectionUseStory, WatermarksRideWithinASecondOfABurstAndCollectionsGoOn
 
 TEST_F(CollectionUseStory, AMiddlingLoadChangesNothing) {
     carry(1, 20s);
-    carry(3.5, 60s);
+    carry(4.2, 60s);
     EXPECT_TRUE(use.is_trusted());
     carry(10, 5s);
-    carry(3.5, 60s);
-    EXPECT_FALSE(use.is_running(slot()));
+    carry(4.2, 60s);
+    EXPECT_FALSE(use.is_trusted());
 }
 
 TEST_F(CollectionUseStory, ABusyLoadEndsThemAndTheyStartAgainBeforeTheyAreTrusted) {
     carry(10, 30s);
     EXPECT_FALSE(use.is_trusted());
     EXPECT_FALSE(use.is_running(slot()));
-    carry(2.55, 60s);
+    carry(4.2, 60s);
     EXPECT_TRUE(use.is_running(slot()));
     EXPECT_FALSE(use.is_trusted());
-    carry(2, 20s);
+    carry(3, 20s);
+    EXPECT_TRUE(use.is_trusted());
+}
+
+TEST_F(CollectionUseStory, TheRidingEndsWithinSecondsOfABusySpell) {
+    carry(12, 30s);
+    carry(2, 8s);
     EXPECT_TRUE(use.is_trusted());
 }
 

@@ -58,14 +58,30 @@ TEST(CollectionWait, SavingsShortenItAndADebtOrASmallMeshLengthenIt) {
     Follower follower;
     const Duration usual = follower.follow(1s, 60);
     EXPECT_LT(follower.afford(10), usual * 2 / 3);
+    follower.follow(1s, 240);
     EXPECT_GT(follower.afford(-14), usual * 1.5);
     EXPECT_GT(Follower{.wait = CollectionWait{150}}.follow(1s, 60), usual * 1.5);
 }
 
-TEST(CollectionWait, ADeepDebtTriplesEvenAShortWait) {
+TEST(CollectionWait, ADeepDebtThatLastsTriplesEvenAShortWait) {
     Follower follower;
-    const Duration usual = follower.follow(330ms, 180);
-    EXPECT_GT(follower.afford(-30), 3 * usual);
+    const Duration usual = follower.follow(330ms, 900);
+    EXPECT_GT(follower.afford(-40), 3 * usual);
+}
+
+TEST(CollectionWait, ADebtThatABusySpellHasLeftHardlyLengthensTheNextMinutesWait) {
+    Follower follower;
+    follower.follow(1s, 600);
+    follower.follow(100ms, 300);
+    const Duration usual = follower.follow(1s, 60);
+    EXPECT_LT(follower.afford(-60), usual * 1.2);
+}
+
+TEST(CollectionWait, ABalanceWithinItsErrorChangesNothing) {
+    Follower follower;
+    const Duration usual = follower.follow(1s, 300);
+    EXPECT_EQ(follower.afford(3), usual);
+    EXPECT_EQ(follower.afford(-3), usual);
 }
 
 }  // namespace

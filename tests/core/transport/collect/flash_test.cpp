@@ -58,14 +58,14 @@ TEST_F(FlashStory, FiveOwnersShareASlotInTheOrderOfTheCycle) {
     EXPECT_TRUE(flash.turn(65, 0b100000));
 }
 
-TEST_F(FlashStory, ItStaysSilentWhereAnotherHasServedItsNeighboursThoughOnlyTheCarrierShowedThat) {
+TEST_F(FlashStory, ANodeStaysSilentWhereAnotherHasServedItsNeighboursThoughOnlyTheCarrierShowedThat) {
     EXPECT_FALSE(flash.hear_noise(96, delay_step, air_time(45)));
     EXPECT_EQ(flash.hear_noise(96, delay_step, flash_length), 1U << other);
     flash.learn(97, outcome_of(5), true);
     EXPECT_EQ(frames_from(98), 0);
 }
 
-TEST_F(FlashStory, OneThatFindsTheCarrierBusyTriesInTheNextSlot) {
+TEST_F(FlashStory, ANodeThatFindsTheCarrierBusyTriesInTheNextSlot) {
     flash.learn(100, outcome_of(5), true);
     ASSERT_TRUE(flash.turn(101, all_slots));
     flash.on_sent(101);

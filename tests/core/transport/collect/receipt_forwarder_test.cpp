@@ -18,26 +18,52 @@ const TargetReceipt receipt{
 constexpr Level further = 60;
 constexpr Level nearer = 20;
 
+TargetReceipt of_member(std::uint16_t id) {
+    return {.index = 7, .place = id, .mac = ReceiptMac{id}, .is_of_crowd = true};
+}
+
+auto is(const TargetReceipt& which) {
+    return ::testing::Truly([which](const auto& item) { return item.receipt == which; });
+}
+
 // A relay some ten frames from the console.
 class ReceiptForwarderStory : public ::testing::Test {
 public:
     ReceiptForwarderStory() {
         best = here.meet_at({}, ahead, {.consoles = {{9}}});
         from = here.meet_at({}, behind, {.consoles = {{12}}});
-        forwarder.tend(0, false);
+        forwarder.tend(0, ReceiptForwarder::Air::free);
     }
 
-    static ReceiptItem named(Level level = further) { return {0, receipt, level, {Routed::self}, 12}; }
-    static ReceiptItem overheard(Level level, float distance, int repeats = 0) {
-        return {0, receipt, level, {NodeId{9}}, distance, repeats};
+    // One receipt of a parcel.
+    struct Item {
+        TargetReceipt receipt;
+        Level level = 0;
+        NextHops next_hops{};
+        float distance = 0;
+        int repeats = 0;
+        Slot wave = 100;
+    };
+
+    static Item named(Level level = further, const TargetReceipt& which = receipt) {
+        return {which, level, {Routed::self}, 12};
+    }
+    static Item overheard(Level level, float distance, int repeats = 0,
+                          const TargetReceipt& which = receipt) {
+        return {which, level, {NodeId{9}}, distance, repeats};
+    }
+    static Parcel parcel_of(const Item& item) {
+        return {0, item.next_hops, item.distance, item.repeats, {{item.receipt, item.wave, item.level}}};
+    }
+    static ReceiptAck ack_of(const Item& item, bool has_arrived = false) {
+        return {ReceiptProgress::name_of(parcel_of(item)), has_arrived};
     }
 
-    void hear(Slot slot, ReceiptItems items, const ReceiptAcks& acks = {}) {
-        for (ReceiptItem& item : items) {
-            item.end = item.end > 0 ? item.end : receipt_end(slot);
-        }
+    void hear(Slot slot, const std::vector<Item>& items, const ReceiptAcks& acks = {}) {
+        std::vector<Parcel> parcels;
+        std::ranges::transform(items, std::back_inserter(parcels), parcel_of);
         BitWriter out;
-        write_receipts(out, items, {slot}, 3);
+        write_parcels(out, parcels, {slot}, 3);
         write_acks(out, acks);
         Incoming frame{.origin = {.node = behind, .slot = slot}, .body = BitReader{out.bytes()}};
         frame.heard.index = from;
@@ -54,16 +80,21 @@ public:
     }
 
     // What it sends in frames of its own, if it owns every slot and no data frame leaves.
-    std::vector<ReceiptItem> run(Slot first, Slot last = 5000, std::uint64_t deafened = 0) {
-        std::vector<ReceiptItem> sent;
+    std::vector<Item> run(Slot first, Slot last = 5000, std::uint64_t deafened = 0) {
+        std::vector<Item> sent;
         for (Slot slot = first; slot <= last; ++slot) {
-            forwarder.tend(slot, false);
+            forwarder.tend(slot, ReceiptForwarder::Air::free);
             if (BitWriter out; forwarder.next_slot().value_or(slot + 1) <= slot &&
                                forwarder.write_list(slot, deafened, bytes_max, out)) {
                 EXPECT_LE(out.bytes().size(), bytes_max);
                 ++frames;
                 BitReader in{out.bytes()};
-                std::ranges::copy(read_receipts(in, {slot}, 3), std::back_inserter(sent));
+                for (const Parcel& parcel : read_parcels(in, {slot}, 3)) {
+                    for (const auto& [carried, wave, level] : parcel.receipts) {
+                        sent.push_back(
+                            {carried, level, parcel.next_hops, parcel.distance, parcel.repeats, wave});
+                    }
+                }
                 std::ranges::copy(read_acks(in), std::back_inserter(acks_sent));
             }
         }
@@ -76,12 +107,12 @@ public:
     Routed here;
     NeighbourIndex best = 0;
     NeighbourIndex from = 0;
-    ReceiptForwarder forwarder{here.node.context({}), here.routes, Seed{1}};
+    ReceiptForwarder forwarder{here.node.context({}), here.neighbours, here.routes, Seed{1}};
 };
 
 TEST_F(ReceiptForwarderStory, ANextHopSendsItOnAtOnceAndNoMoreOnceItHasGoneFurther) {
     hear(100, {named()});
-    const std::vector<ReceiptItem> sent = run(101, 101);
+    const std::vector<Item> sent = run(101, 101);
     ASSERT_EQ(sent.size(), 1U);
     EXPECT_EQ(sent[0].receipt, receipt);
     EXPECT_LT(sent[0].level, further);
@@ -93,19 +124,19 @@ TEST_F(ReceiptForwarderStory, ANextHopSendsItOnAtOnceAndNoMoreOnceItHasGoneFurth
 
 TEST_F(ReceiptForwarderStory, OnlyAnAcknowledgementOfThatReceiptFromFurtherOnEndsItsTries) {
     hear(100, {named()});
-    hear(100, {}, {{name_of(receipt), further}, {1, nearer}});
+    hear(100, {}, {ack_of(named(further + 1)), ack_of(named(further, of_member(2)))});
     EXPECT_TRUE(forwarder.next_slot());
-    hear(100, {}, {{name_of(receipt), nearer}});
+    hear(100, {}, {ack_of(named())});
     EXPECT_FALSE(forwarder.next_slot());
 }
 
-TEST_F(ReceiptForwarderStory, ItsAcknowledgementRidesTwiceAndAnswersARepeatWithNoFrameIfItCan) {
+TEST_F(ReceiptForwarderStory, AForwardersAcknowledgementRidesFourTimesAndAnswersARepeatWithNoFrameIfItCan) {
     hear(100, {named()});
     hear(101, {overheard(nearer, 9)});
-    for (const Slot slot : {102, 103}) {
-        EXPECT_THAT(ride(slot), ElementsAre(ReceiptAck{name_of(receipt), nearer}));
+    for (const Slot slot : {102, 103, 104, 105}) {
+        EXPECT_THAT(ride(slot), ::testing::Contains(ack_of(named())));
     }
-    EXPECT_THAT(ride(104), IsEmpty());
+    EXPECT_THAT(ride(106), IsEmpty());
     hear(120, {named()});
     EXPECT_EQ(ride(121).size(), 1U);
     EXPECT_FALSE(forwarder.next_slot());
@@ -122,7 +153,7 @@ TEST_F(ReceiptForwarderStory, ANodeThatIsNotNamedTakesItIfItIsNearerOrTheHolderH
     EXPECT_GT(forwarder.next_slot(), 123) << "after those that are named";
 }
 
-TEST_F(ReceiptForwarderStory, ItNamesThoseThatCanHearThisSlot) {
+TEST_F(ReceiptForwarderStory, AForwarderNamesThoseThatCanHearThisSlot) {
     const NodeId other{4};
     here.meet_at({}, other, {.consoles = {{9.5F}}});
     ASSERT_TRUE(forwarder.start(console, receipt, 100));
@@ -153,7 +184,7 @@ TEST_F(ReceiptForwarderStory, NoCopyCanCircleOrPassForTheConsolesAnswer) {
         EXPECT_EQ(run(101, 101).at(0).level, level - 1);
     }
     hear(102, {named(1)});
-    EXPECT_THAT(run(103), ::testing::Each(::testing::Field(&ReceiptItem::level, 1)));
+    EXPECT_THAT(run(103), ::testing::Each(::testing::Field(&Item::level, 1)));
 }
 
 TEST_F(ReceiptForwarderStory, AConsoleTakesItOnceThoughItIsNotNamedAndSaysSoToEachRepeat) {
@@ -162,33 +193,80 @@ TEST_F(ReceiptForwarderStory, AConsoleTakesItOnceThoughItIsNotNamedAndSaysSoToEa
         hear(slot, {overheard(nearer, 2)});
         EXPECT_THAT(run(slot + 1, slot + 1), IsEmpty());
     }
-    const ReceiptAck arrived{name_of(receipt), 0};
+    const ReceiptAck arrived = ack_of(overheard(nearer, 2), true);
     EXPECT_THAT(acks_sent, ElementsAre(arrived, arrived));
     EXPECT_EQ(here.node.receipts, std::vector{receipt});
 }
 
 TEST_F(ReceiptForwarderStory, ACopyEndsWhenTheFirstDoesHoweverLateItComes) {
-    ReceiptItem late = named();
-    late.end = receipt_end(100);
-    hear(late.end - 10, {late});
-    EXPECT_THAT(run(late.end - 9), ElementsAre(::testing::Field(&ReceiptItem::end, late.end)));
+    const Slot end = 100 + receipt_life;
+    hear(end - 10, {named()});
+    EXPECT_THAT(run(end - 9), ElementsAre(::testing::Field(&Item::wave, 100)));
 }
 
 TEST_F(ReceiptForwarderStory, NoNumberOfOthersMakesItTakeACopyForNew) {
     hear(100, {overheard(nearer, 9)});
-    for (LogIndex index = 1000; index < 3000; ++index) {
-        hear(102, {{0, {.index = index}, nearer, {}, 5}});
+    for (LogIndex index = 1000; index < 1000 + 2 * ReceiptProgress::receipts_max; ++index) {
+        hear(102, {{{.index = index}, nearer, {}, 5}});
     }
     hear(103, {named()});
     EXPECT_THAT(run(104), IsEmpty());
 }
 
-TEST_F(ReceiptForwarderStory, ItRefusesWhatItHasNoWayOrNoRoomForAndHasRoomAgainLater) {
+TEST_F(ReceiptForwarderStory, AMemberWaitsForItsTurnAndTakesAlongWhatItHasHeardFromBehind) {
+    ASSERT_TRUE(forwarder.start(console, of_member(1), 100));
+    const Slot turn = forwarder.next_slot().value();
+    EXPECT_GT(turn, 110);
+    hear(105, {named(further, of_member(2)), overheard(further, 12, 0, of_member(3)),
+               overheard(nearer, 5, 0, of_member(4))});
+    EXPECT_THAT(run(106, turn), ElementsAre(is(of_member(1)), is(of_member(2)), is(of_member(3))));
+    EXPECT_EQ(frames, 1);
+}
+
+TEST_F(ReceiptForwarderStory, NoFailedTryBringsACrowdMoreHoldersOrSlots) {
+    hear(100, {overheard(further, 20, receipt_tries_max - 1, of_member(2))});
+    EXPECT_FALSE(forwarder.next_slot());
+    ASSERT_TRUE(forwarder.start(console, of_member(1), 100));
+    for (Slot slot = 100; slot < 1000; ++slot) {
+        run(slot, slot);
+        ASSERT_FALSE(forwarder.borrows_at());
+    }
+    EXPECT_EQ(frames, receipt_tries_max);
+}
+
+TEST_F(ReceiptForwarderStory, ANewerReceiptTakesThePlaceOfThoseThatItCovers) {
+    TargetReceipt newer = of_member(2);
+    for (; newer.index < 30; newer.earlier.insert(newer.earlier.begin(), newer.index++)) {
+        hear(100, {named(further, newer)});
+    }
+    TargetReceipt of_twin = newer;
+    of_twin.installation = InstallationNonce{5};
+    hear(100, {named(further, of_twin)});
+    const std::vector<Item> sent = run(101, 140);
+    ASSERT_EQ(sent.size(), 2U);
+    EXPECT_EQ(std::pair(sent[0].receipt.index, sent[1].receipt), std::pair(LogIndex{29}, of_twin));
+}
+
+TEST_F(ReceiptForwarderStory, AForwarderKeepsWhatItHasSentThoughOthersAcknowledgeTheHopBefore) {
+    hear(100, {named(4)});
+    EXPECT_EQ(run(101, 101).at(0).level, 3);
+    hear(102, {}, {ack_of(named(4))});
+    EXPECT_TRUE(forwarder.next_slot());
+    hear(103, {}, {ack_of(named(4), true)});
+    EXPECT_FALSE(forwarder.next_slot());
+}
+
+TEST_F(ReceiptForwarderStory, AReceiptThatHasLostItsWayUsesUpNoOthersLevels) {
+    hear(100, {named(3, of_member(2)), named(further, of_member(3))});
+    EXPECT_GT(run(101, 140).at(1).level, 30);
+}
+
+TEST_F(ReceiptForwarderStory, AForwarderRefusesWhatItHasNoWayOrNoRoomForAndHasRoomAgainLater) {
     EXPECT_FALSE(forwarder.start(NodeId{201}, {.index = 100'000}, 100));
     EXPECT_FALSE(forwarder.start(NodeId{77}, {.index = 100'001}, 100));
     LogIndex index = 1;
     while (forwarder.start(console, {.index = index}, 100)) {
-        ASSERT_LT(++index, 1000U);
+        ASSERT_LE(++index, 1025U);
     }
     EXPECT_GE(run(100).size(), index - 1);
     EXPECT_LT(frames, 200) << "its frames are rationed";

@@ -31,6 +31,21 @@ TEST(Routes, ASecondNextHopShortensTheWayAndOneThatLiesBehindIsNotAsked) {
     EXPECT_LT(here.routes.way_to(0).distance, alone);
 }
 
+TEST(Routes, InAWideFieldADistanceRisesOnlyOnceNoNeighbourIsNearer) {
+    Routed here;
+    here.node.width = 2 * wide_hops;
+    const auto distance_behind = [&](float theirs) {
+        here.meet_at(Instant{}, near, {.voters = {{theirs}}});
+        return here.routes.way_to(0).distance;
+    };
+    const float first = distance_behind(90.2F);
+    ASSERT_LT(rounded_distance(first), first);
+    EXPECT_EQ(distance_behind(91), first);
+    // Two that tell each other the same distance must not hold each other down.
+    EXPECT_GT(distance_behind(rounded_distance(first)), first + 1);
+    EXPECT_LT(distance_behind(80), 82);
+}
+
 TEST(Routes, NextHopsThatCannotHearEachOtherAreNamedOnlyOneAtATime) {
     Routed here;
     const NeighbourIndex best = here.meet(near, {{4}});
@@ -115,19 +130,6 @@ TEST(Routes, TheFirstWayToAConsoleIsWorthAHello) {
     std::ignore = here.routes.announce();
     here.routes.hear(index, {.consoles = {{10}}});
     EXPECT_FALSE(here.routes.refresh());
-}
-
-TEST(Routes, AConsoleHandsItsClockOnlyToOneThatIsNearItAndNearerTheHub) {
-    Routed here;
-    here.node.view.source_indexes[0] = Routed::self;
-    const auto parent_given = [&](Way other) {
-        here.meet_at({}, near, {{{12, 5}}, {{}, other}});
-        return here.routes.parent(0, 0);
-    };
-    EXPECT_EQ(parent_given({4, 8}), (Target{1, true}));
-    EXPECT_EQ(parent_given({4, 20}), Target{0});
-    EXPECT_EQ(parent_given({20, 8}), Target{0});
-    EXPECT_EQ(parent_given({8, 10}), Target{0}) << "it is nearer, but too far out of the way";
 }
 
 }  // namespace

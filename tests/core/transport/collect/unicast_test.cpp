@@ -35,7 +35,7 @@ Load carried_load(const Load& load) {
     return std::get<Load>(carried({.unicast = load}).value().unicast.value());
 }
 
-TEST(Unicast, ItKeepsItsNameLevelAndNextHops) {
+TEST(Unicast, KeepsItsNameLevelAndNextHops) {
     const UnicastFrame frame{
         {16383, {31, true}}, level_max, {NodeId{65535}, NodeId{2}, no_node}, HeldUnicast{}, 7.5F};
     const UnicastFrame read = carried(frame).value();
@@ -49,7 +49,7 @@ TEST(Unicast, EachLoadComesBackExactlyHoweverOldOrEarly) {
         const ClockUnicast clocks{
             {{31, {stamp, 3'000'000'000}}, {0, {origin.slot - 8, 3}, {{origin.slot - 72, 1}}}}};
         EXPECT_EQ(carried_load(clocks), clocks);
-        const VoteUnicast vote{{{stamp, 77}, 0b100010011, stamp / 2, true, 77}, wait_steps_max};
+        const VoteUnicast vote{{{stamp, 77}, 0b100010011, stamp / 2, true}, wait_steps_max};
         EXPECT_EQ(carried_load(vote), vote);
         EXPECT_EQ(carried_load(HeldUnicast{8, stamp}), (HeldUnicast{8, stamp}));
         EXPECT_EQ(carried_load(CallUnicast{8, stamp}), (CallUnicast{8, stamp}));
@@ -65,7 +65,7 @@ TEST(Unicast, ASourceIndexOrVoterIndexThatTheViewLacksIsMalformed) {
     EXPECT_FALSE(carried({.unicast = HeldUnicast{.voter_index = 3}}, small));
 }
 
-TEST(Unicast, ItsAcknowledgementHasItsLengthAndOtherShapesDoNot) {
+TEST(Unicast, TheAcknowledgementHasItsLengthAndOtherShapesDoNot) {
     std::set<std::pair<unsigned, std::size_t>> shapes;
     for (std::uint16_t serial = 0; serial < unicast_shapes; ++serial) {
         const std::size_t length = written({.id = {serial}}).size();
@@ -79,10 +79,11 @@ TEST(Unicast, ItsAcknowledgementHasItsLengthAndOtherShapesDoNot) {
 
 TEST(Ways, DistancesComeBackRoundedAndTheFarthestAsUnknown) {
     BitWriter out;
-    write_ways(out, {{{0, 7.4F}, {2000, 12}, {}}, {{3, 5}}});
+    write_ways(out, {{{0, 7.4F}, {2000, 12}, {}}, {{.distance = 3, .is_by_link = true}, {}}});
     BitReader in{out.bytes()};
     const auto [read, consoles] = read_ways(in);
-    EXPECT_EQ(std::tuple(consoles.at(0).distance, consoles.at(0).remoteness), std::tuple(3, 5));
+    EXPECT_EQ(std::tuple(consoles.at(0).distance, consoles.at(0).is_by_link), std::tuple(3, true));
+    EXPECT_FALSE(consoles.at(1).is_by_link);
     ASSERT_EQ(read.size(), 3U);
     EXPECT_EQ(read[0].distance, 0);
     EXPECT_NEAR(read[0].remoteness, 7.4F, 0.2F);

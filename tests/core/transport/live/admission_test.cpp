@@ -164,19 +164,15 @@ TEST(Admission, OnWeakLinksLongCommandsGatherSpeedAsShortOnesDo) {
     EXPECT_GT(own[0].count * fragments, 6 * 60);
 }
 
-TEST(Admission, OnWeakLinksFourCommandsLeaveAtOnceExceptSoonAfterABoot) {
-    const auto admitted_after = [](Duration uptime) {
-        Admission console{start_of(0)};
-        console.note_progress(0, {.links = weak_links});
-        int admitted = 0;
-        const Slot first = uptime / stamp_tick;
-        for (Slot slot = first; slot < first + 20; ++slot) {
-            admitted += console.admit(start_of(slot), slot, 0) ? 1 : 0;
-        }
-        return admitted;
-    };
-    EXPECT_EQ(admitted_after(100s), 4);
-    EXPECT_EQ(admitted_after(20s), 1);
+TEST(Admission, OnWeakLinksFourCommandsLeaveAtOnce) {
+    Admission console{start_of(0)};
+    console.note_progress(0, {.links = weak_links});
+    int admitted = 0;
+    const Slot first = 20s / stamp_tick;
+    for (Slot slot = first; slot < first + 6; ++slot) {
+        admitted += console.admit(start_of(slot), slot, 0) ? 1 : 0;
+    }
+    EXPECT_EQ(admitted, 4);
 }
 
 TEST(Admission, TheWorstBacklogStillLetsATrickleOut) {

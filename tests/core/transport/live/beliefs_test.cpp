@@ -307,6 +307,24 @@ TEST_F(BeliefsTest, NeighboursThatAllLackTheSameRowFallSilent) {
     EXPECT_FALSE(offer().generations);
 }
 
+TEST_F(BeliefsTest, RowsThatANeighboursSymbolLeftOutStayInArrearsUntilItsRankHasGrown) {
+    const NeighbourIndex neighbour = add_neighbour();
+    std::vector<Term> theirs;
+    for (int place = 0; place < width; ++place) {
+        theirs.push_back({FragmentName{newer, 1, static_cast<std::uint16_t>(place)}.column(), 1});
+    }
+    const auto arrears_at = [&](int rank, std::span<const Term> terms) {
+        const Tally holding{first_stamp_of(newer) - 1, 0};
+        const Report told{holding, holding, {{newer, rank}}};
+        beliefs.hear_report(now, neighbour, told, terms, buffer, true);
+        return beliefs.arrears(now, neighbour, told, buffer);
+    };
+    EXPECT_EQ(arrears_at(width, {}), 0);
+    EXPECT_EQ(arrears_at(width, theirs), width);
+    EXPECT_EQ(arrears_at(width + 5, {}), width - 5);
+    EXPECT_EQ(arrears_at(2 * width, {}), 0);
+}
+
 TEST_F(BeliefsTest, EqualRanksOfAGenerationThatStandsUnsolvedAreWorthAFewSymbols) {
     constexpr Generation unsolved = newer + epoch_generations;
     add_message(buffer, now, message_of(unsolved, 0, 1));

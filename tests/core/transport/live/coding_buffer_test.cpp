@@ -198,7 +198,7 @@ TEST_F(CodingBufferTest, AGenerationThatIsSentInVainStarvesNoLaterOne) {
     EXPECT_NEAR(later_ones_in(120), 50, 25);
 }
 
-TEST_F(CodingBufferTest, ItHoldsAllThatMayBeUnacceptedAndWhenFullMakesRoomOnceTheCommitPointMoves) {
+TEST_F(CodingBufferTest, TheBufferHoldsAllThatMayBeUnacceptedAndWhenFullMakesRoomOnceTheCommitPointMoves) {
     constexpr auto window = static_cast<Generation>(Caps{}.unaccepted_fragments);
     for (Generation next = 1; next <= 3 * window; ++next) {
         for (SourceIndex source_index = 0; source_index < consoles_max; ++source_index) {

@@ -44,17 +44,6 @@ TEST_F(FloodFrontTest, SilenceAheadForATurnCallsForTwoRepeatsAtMost) {
     EXPECT_FALSE(front.is_dying(slot));
 }
 
-TEST_F(FloodFrontTest, TwoRowsAreOwedTwoFramesWhileTheirFloodsPass) {
-    EXPECT_FALSE(front.owes_row(sent + 1));
-    front.note_row(sent + 1);
-    front.note_row(sent + 2);
-    front.note_sent(turn_later);
-    EXPECT_TRUE(front.owes_row(turn_later + lane_count));
-    EXPECT_FALSE(front.owes_row(start + cycle_slots + cycle_slots));
-    front.note_sent(turn_later + lane_count);
-    EXPECT_FALSE(front.owes_row(turn_later + lane_count + 1));
-}
-
 TEST_F(FloodFrontTest, ABroadFloodIsRepeatedOnceForAForwarderThatOnlyThisNodeReaches) {
     add_forwarder(3);
     const NeighbourIndex beside = add_forwarder(2);

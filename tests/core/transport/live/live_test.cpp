@@ -63,9 +63,9 @@ TEST(Live, TheHundredWhoHearAHillPayForItsFrameOnce) {
     Neighbours neighbours{NodeId{1}, false};
     Live live{node.context(Instant{}), neighbours, Seed{1}};
     const Hello hill{.links = {strong_link(NodeId{3}, {})}, .hearing = Hearing::swamped};
-    const float before = live.budget().estimate().balance();
+    const float before = live.budget().balance();
     live.note_frame({.index = hear_hello_from(neighbours, NodeId{2}, hill)});
-    EXPECT_NEAR(100 * (before - live.budget().estimate().balance()), 1, 0.1);
+    EXPECT_NEAR(100 * (before - live.budget().balance()), 1, 0.1);
 }
 
 struct NoRider final : Piggyback {

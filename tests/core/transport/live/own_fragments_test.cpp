@@ -26,7 +26,7 @@ TEST_F(OwnFragmentsTest, EachGoesOnceIfANeighbourEchoesIt) {
     EXPECT_FALSE(own.next(much_later));
 }
 
-TEST_F(OwnFragmentsTest, OneThatNobodyNamesGoesAgainBeforeNewOnesButNotForEver) {
+TEST_F(OwnFragmentsTest, AFragmentThatNobodyNamesGoesAgainBeforeNewOnesButNotForEver) {
     std::ignore = own.take_next(0, true);
     own.hear(std::array{Term{first + 1, 3}});
     EXPECT_EQ(own.take_next(much_later, true).column, first);

@@ -25,15 +25,15 @@ public:
         judge_.judge(now_, {});
         pricing_->note_spoken(now_);
         pricing_->note_fragments(1);
-        while (pricing_->budget().estimate().balance() < balance) {
-            pricing_->budget().estimate().earn(1, false);
+        while (pricing_->budget().balance() < balance) {
+            pricing_->budget().earn(1, false);
         }
-        while (pricing_->budget().estimate().balance() > balance + 1) {
-            pricing_->budget().estimate().pay(1, 0);
+        while (pricing_->budget().balance() > balance + 1) {
+            pricing_->budget().pay(1, 0);
         }
     }
 
-    // Enough to be worth a frame at the usual price, and no more.
+    // Enough to be worth a frame with savings of 30 frames, and no more.
     Spot& with_news() {
         node.known.commit_point.through = node.known.holding.through = 12;
         return *this;
@@ -60,9 +60,14 @@ private:
     std::optional<Pricing> pricing_;
 };
 
+TEST(Pricing, ABusyLoadSavesBeforeItHurries) {
+    EXPECT_FALSE(Spot(10, 15).with_news().sends());
+    EXPECT_TRUE(Spot(10, 35).with_news().sends());
+}
+
 TEST(Pricing, ADebtHoldsBackWatermarksButNoFragment) {
-    EXPECT_TRUE(Spot(10, 0).with_news().sends());
-    EXPECT_FALSE(Spot(10, -10).with_news().sends());
+    EXPECT_TRUE(Spot(10, 0).with_news().sends({.symbol_value = 2.5F}));
+    EXPECT_FALSE(Spot(10, -10).with_news().sends({.symbol_value = 2.5F}));
     EXPECT_FALSE(Spot(10, 0).sends({.symbol_value = 3}));
     EXPECT_TRUE(Spot(10, -70).sends({.symbol_value = 4}));
 }

@@ -92,6 +92,27 @@ TEST_F(RegimeStory, OnWeakLinksAFrameCostsTheMoreTheBusierTheAirIs) {
     EXPECT_GT(price_at(5), 10);
 }
 
+TEST_F(RegimeStory, OnWeakLinksOnlyATrueQueueTakesEverySlotAndASmallLagThenAsksForMore) {
+    RegimeJudge relay = judge_of(Role::relay);
+    neighbours.hear(now, {.node = NodeId{2}}, 0, 8);
+    std::ignore = neighbours.review(now);
+    node.waiting = 25;
+    EXPECT_FALSE(under_load(relay, 5).uses_every_slot);
+    relay.judge(now, {.rows_unsolved = 10});
+    EXPECT_FALSE(relay.regime().uses_every_slot);
+    EXPECT_TRUE(under_load(relay, 12).uses_every_slot);
+    for (int slot = 0; slot < 100; ++slot) {
+        relay.judge(now, {.rows_behind = 20});
+    }
+    EXPECT_GT(relay.regime().load.hunger, 2);
+    node.waiting = 50;
+    for (int second = 0; second < 10; ++second) {
+        EXPECT_TRUE(under_load(relay, 5, false, 1).uses_every_slot);
+    }
+    node.waiting = 5;
+    EXPECT_FALSE(under_load(relay, 12).uses_every_slot);
+}
+
 TEST_F(RegimeStory, ASharpRiseCountsAsHeavyUntilItLevelsOff) {
     RegimeJudge relay = judge_of(Role::relay);
     EXPECT_FALSE(under_load(relay, 3).uses_every_slot);

@@ -41,22 +41,18 @@ TEST_F(LifelineTest, ANodeWithOnlyFaintLinksNamesTheBestBeforeAnyLoad) {
     EXPECT_FALSE(lifeline.review(now, neighbours, false));
     EXPECT_TRUE(lifeline.review(now, neighbours, true));
     EXPECT_EQ(lifeline.supplier(), near);
-    EXPECT_EQ(lifeline.hushes()[0], 0);
-    EXPECT_GT(lifeline.hushes()[1], 4);
+    EXPECT_GT(lifeline.hush(), 4);
     EXPECT_FALSE(lifeline.review(now, neighbours, true));
 
     hear(NodeId{4}, 20);
     EXPECT_EQ(supplier_after(1s), no_node);
-    EXPECT_EQ(lifeline.hushes(), Hushes{});
+    EXPECT_EQ(lifeline.hush(), 0);
 }
 
-TEST_F(LifelineTest, APairThatHangsOnFaintLinksSharesOneLifeline) {
+TEST_F(LifelineTest, APairThatHangsOnFaintLinksNamesAWayOut) {
     hear(far, 6.5F);
     hear(near, 25, {.links = {{.from = self, .signal_db = 25}}});
     EXPECT_EQ(supplier_after(1s), far);
-    hear(near, 25,
-         {.links = {{.from = self, .signal_db = 25}, {.from = far, .signal_db = 8}}, .lifeline = far});
-    EXPECT_EQ(supplier_after(1s), no_node);
 }
 
 TEST_F(LifelineTest, AFirmNeighbourThatIsStillBootingCounts) {
@@ -70,7 +66,7 @@ TEST_F(LifelineTest, ALinkThatHalfWorksIsNamedOnceTheNodeStaysBehindAndLongerEac
     fall_behind(leader);
     EXPECT_EQ(supplier_after(1s), no_node);
     EXPECT_EQ(supplier_after(1s), near);
-    EXPECT_EQ(lifeline.hushes(), (Hushes{3, 0}));
+    EXPECT_EQ(lifeline.hush(), 3);
     EXPECT_TRUE(lifeline.is_unanswered());
     catch_up();
     EXPECT_EQ(supplier_after(100s), near);
@@ -85,13 +81,6 @@ TEST_F(LifelineTest, ALinkThatHalfWorksIsNamedOnceTheNodeStaysBehindAndLongerEac
     EXPECT_EQ(supplier_after(150s), near);
 }
 
-TEST_F(LifelineTest, AHushThatDoesNotHelpGrows) {
-    fall_behind(hear(near, 10));
-    EXPECT_EQ(supplier_after(2s), near);
-    EXPECT_EQ(supplier_after(3s), near);
-    EXPECT_EQ(lifeline.hushes(), (Hushes{4, 0}));
-}
-
 TEST_F(LifelineTest, ANodeBehindAFirmNeighbourAsksForNoHush) {
     fall_behind(hear(far, 10));
     fall_behind(hear(near, 20));
@@ -99,19 +88,18 @@ TEST_F(LifelineTest, ANodeBehindAFirmNeighbourAsksForNoHush) {
 }
 
 TEST_F(LifelineTest, AHushIsPassedOnWithOneHopFewer) {
-    hear(near, 20, {.hushes = {1, 5}});
+    hear(near, 20, {.hush = 5});
     EXPECT_TRUE(lifeline.review(now, neighbours, true));
-    EXPECT_EQ(lifeline.hushes(), (Hushes{0, 4}));
+    EXPECT_EQ(lifeline.hush(), 4);
 }
 
-TEST(Hush, EachTakesTheSameShareOfEverySlotInTheCycle) {
+TEST(Hush, AHushTakesTheSameShareOfEverySlotInTheCycle) {
     for (int owned = 0; owned < cycle_slots; ++owned) {
-        Hushes taken{};
+        int taken = 0;
         for (int cycle = 0; cycle < 31; ++cycle) {
-            const auto [depth, place] = HushPlace::of(cycle * cycle_slots + owned);
-            taken[depth] += place < hush_width_max ? 1 : 0;
+            taken += HushPlace::of(cycle * cycle_slots + owned).place < hush_width_max ? 1 : 0;
         }
-        EXPECT_EQ(taken, (Hushes{hush_width_max, hush_width_max}));
+        EXPECT_EQ(taken, hush_width_max);
     }
 }
 

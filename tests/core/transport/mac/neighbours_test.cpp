@@ -37,6 +37,27 @@ TEST(Neighbours, HeavyLoadShortensAConsolesLeasesOnlyWhereAllUseTheirSlots) {
     EXPECT_EQ(lease_of({}, false, true), lease_of({}));
 }
 
+TEST(Neighbours, UnderHeavyLoadASilentRelayIsSoonGoneUnlessALiveOneDrownsItOut) {
+    constexpr NodeId live{7};
+    constexpr NodeId drowned{8};
+    constexpr NodeId burnt{9};
+    constexpr NodeId burnt_beside_it{10};
+    Neighbours neighbours{self, false};
+    hear_hello_from(neighbours, live, {.schedule = {.slots = 0b011}});
+    hear_hello_from(neighbours, drowned, {.schedule = {.slots = 0b001}});
+    hear_hello_from(neighbours, burnt, {.schedule = {.slots = 0b110}});
+    hear_hello_from(neighbours, burnt_beside_it, {.schedule = {.slots = 0b100}});
+    neighbours.set_congested(Instant{}, true);
+    for (unsigned second = 1; second <= 13; ++second) {
+        EXPECT_EQ(neighbours.count(), 4);
+        const Instant now = Instant{} + second * 1s;
+        neighbours.hear(now, {live, BootId{1}}, second, 30);
+        neighbours.review(now);
+    }
+    EXPECT_EQ(neighbours.count(), 2);
+    EXPECT_NE(neighbours.find(drowned), nullptr);
+}
+
 TEST(Neighbours, AFullTableKeepsItsForwardersAndClaimantsThroughAnyCrowd) {
     Neighbours neighbours{self, false};
     hear_hello_from(neighbours, NodeId{2}, {.schedule = {true, 1}, .crowded = true});

@@ -359,7 +359,7 @@ TEST(SavedSchedule, ARecordOfTheFirstWireFormatIsIgnored) {
     EXPECT_FALSE(SavedSchedule{context}.last());
 }
 
-TEST(SavedSchedule, ItSavesANewScheduleSeldomAndIgnoresADamagedRecord) {
+TEST(SavedSchedule, ANodeSavesANewScheduleSeldomAndIgnoresADamagedRecord) {
     testing::FakeNode node{NodeId{1}};
     TransportContext context = node.context(Instant{});
     Bytes record;

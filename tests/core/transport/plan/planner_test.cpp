@@ -10,7 +10,6 @@
 #include "core/transport/mac/slot_spread.h"
 #include "core/transport/plan/plan_codec.h"
 #include "core/transport/plan/planning_host.h"
-#include "core/transport/plan/survey_codec.h"
 
 namespace emberline {
 namespace {
@@ -70,7 +69,6 @@ TEST(ScheduleRating, AChainCarriesWhatItsWorstHopDoes) {
     const Rating rating = rate_schedule(model_field(site.nodes), std::array<SlotSet, 3>{0b0111, 0b11000, 0});
     EXPECT_NEAR(rating.rate, 2 * slot_rate, 0.01);
     EXPECT_THAT(rating.behind, ElementsAre(NodeId{3}));
-    EXPECT_THAT(rating.suppliers, ElementsAre(NodeId{2}));
 }
 
 TEST(ScheduleRating, EqualFramesCollideAndAMuchStrongerOneSurvives) {
@@ -201,15 +199,9 @@ TEST(Planner, StopsWhenItIsAskedTo) {
 RC_GTEST_PROP(SurveyCodec, AnyLinksThatDecodeCanBePlanned, (const std::vector<Bytes>& tails)) {
     std::vector<SurveyedNode> survey;
     for (const Bytes& tail : tails) {
-        BitWriter out;
-        write_beacon(out, SurveyBeacon{});
-        out.number(0);
-        out.number(1);
-        out.bits(survey.size() + 1, node_bits);
-        out.raw(tail);
-        BitReader in{out.bytes()};
-        if (const SurveyFrame frame = read_survey_frame(in); in.ok()) {
-            survey.push_back(frame.answers.at(0));
+        BitReader in{tail};
+        if (SurveyedNode node = read_surveyed(in, static_cast<NodeId>(survey.size() + 1)); in.ok()) {
+            survey.push_back(std::move(node));
         }
     }
     const FieldModel field = model_field(survey);

@@ -61,45 +61,8 @@ TEST(CatchUp, ACheckpointIsTakenHoweverFarAheadItIs) {
     }
 }
 
-// In a row of five, the first has gone on and the middle one is emptied. A node hears two places far.
-TEST(CatchUp, ANodeThatHearsItWasLeftBehindGivesNobodyItsCheckpoint) {
-    constexpr std::size_t stray = 1;
-    for (std::uint64_t seed = 1; seed <= 20; ++seed) {
-        RepairMesh mesh(5, 1, Seed{seed});
-        mesh.set_hello_interval(2s);
-        mesh.node(0).view.number = go_on_view_step + 1;
-        mesh.node(stray).view.number = 3;
-        mesh.node(stray).refuses_checkpoints = true;
-        for (std::size_t place = 1; place < mesh.size(); ++place) {
-            mesh.set_deaf(place, place != stray);
-        }
-        mesh.run_for(30s);
-        mesh.set_deaf(2, false);
-        const FakeNode& emptied = mesh.node(2);
-        EXPECT_TRUE(mesh.run_until_all(60s, [&](const FakeNode&) { return emptied.adoptions > 0; }));
-        EXPECT_NE(emptied.view.number, 3);
-    }
-}
-
-TEST(CatchUp, ANodeServesAgainOnceTheViewThatLeftItBehindIsGone) {
-    RepairMesh mesh(3, 1);
-    mesh.set_hello_interval(2s);
-    mesh.node(0).view.number = go_on_view_step + 1;
-    mesh.node(1).view.number = 3;
-    mesh.node(1).refuses_checkpoints = true;
-    mesh.set_deaf(2, true);
-    mesh.run_for(30s);
-    mesh.node(0).view.number = 0;
-    mesh.set_deaf(0, true);
-    mesh.run_for(10s);
-    mesh.set_deaf(2, false);
-    mesh.run_for(90s);
-    EXPECT_EQ(mesh.node(2).view.number, 3);
-}
-
-// A fork by old disks leaves the view numbers close. An order to go on does not.
 TEST(CatchUp, NodesThatRefuseAnotherHistoryDoNotHandItToAnEmptiedOne) {
-    for (const ViewNumber other : {ViewNumber{9}, go_on_view_step + 1}) {
+    for (const ViewNumber other : {9U, 100'001U}) {
         for (std::uint64_t seed = 1; seed <= 10; ++seed) {
             RepairMesh mesh(12, 3, Seed{seed});
             const std::size_t emptied = mesh.size() - 1;
@@ -365,7 +328,7 @@ Duration time_to_ask(Repair& repair, Instant start, std::uint64_t messages) {
     Instant now = start;
     for (; !is_due(now, repair.stray_due()); now += 50ms) {
         repair.hear_summary(now, NodeId{2}, {.committed_messages = messages});
-        repair.on_live_progress(now);
+        repair.checkpoints().on_live_progress(now);
     }
     return now - start;
 }
@@ -387,7 +350,7 @@ struct LaggingNode {
     // Whether it asks for a checkpoint within `time`, while rows name `under_way` fragments.
     bool asks_within(Duration time, std::uint64_t lead, std::uint64_t under_way) {
         for (const Instant end = now + time; now < end; now += 50ms) {
-            repair.on_live_progress(now, under_way);
+            repair.checkpoints().on_live_progress(now, under_way);
             repair.hear_summary(now, NodeId{2}, {.committed_messages = lead});
             if (is_due(now, repair.stray_due())) {
                 return true;
@@ -498,7 +461,7 @@ TEST(CatchUp, RowsFromConsolesThatWereCutOffTooDoNotHideTheCut) {
 }
 
 // If its neighbours leap and it does not, it gathers rows in vain for 13 s.
-TEST(CatchUp, NorDoesTheOldStepThatDropsThoseConsoles) {
+TEST(CatchUp, TheOldStepThatDropsCutOffConsolesDoesNotHideTheCut) {
     LaggingNode fed;
     fed.node.waiting = 30;
     EXPECT_FALSE(fed.asks_within(8s, 0, 30));
@@ -543,7 +506,7 @@ TEST(CatchUp, RowsOfLaterCommandsDoNotKeepALaggardWaiting) {
     fed.node.waiting = 10;
     for (const Instant end = fed.now + 5s; fed.now < end; fed.now += 50ms) {
         fed.repair.hear_summary(fed.now, NodeId{2}, {.committed_messages = 10});
-        fed.repair.on_live_progress(fed.now, 1, 1s);
+        fed.repair.checkpoints().on_live_progress(fed.now, 1, 1s);
     }
     EXPECT_TRUE(is_due(fed.now, fed.repair.stray_due()));
 }
@@ -551,11 +514,11 @@ TEST(CatchUp, RowsOfLaterCommandsDoNotKeepALaggardWaiting) {
 TEST(CatchUp, ASwampedNodeWaitsLongerForItsSupplier) {
     for (const Duration wait : {5s, 7s}) {
         LaggingNode hill;
-        hill.repair.set_swamped(true);
+        hill.repair.checkpoints().set_swamped(true);
         hill.node.waiting = 10;
         for (const Instant end = hill.now + wait; hill.now < end; hill.now += 50ms) {
             hill.repair.hear_summary(hill.now, NodeId{2}, {.committed_messages = 10});
-            hill.repair.on_live_progress(hill.now, 1, 0s);
+            hill.repair.checkpoints().on_live_progress(hill.now, 1, 0s);
         }
         EXPECT_EQ(is_due(hill.now, hill.repair.stray_due()), wait > 6s);
     }

@@ -49,6 +49,7 @@ public:
     std::vector<Message> heard;
     std::uint64_t waiting = 0;
     bool lacks = false;
+    int width = usual_hops;
     ForkWatch forks{*this, *this, notices};
 
     [[nodiscard]] const Membership& membership() const override { return view; }
@@ -75,8 +76,8 @@ public:
     void hear_commit_point(Tally /*theirs*/) override {}
     void set_clock_step(Stamp /*step*/) override {}
     void set_siting(const Siting& /*siting*/) override {}
-    void set_farthest(Farthest /*farthest*/) override {}
-    [[nodiscard]] int width_hops() const override { return usual_hops; }
+    void set_farthest(std::size_t /*hops*/) override {}
+    [[nodiscard]] int width_hops() const override { return width; }
     [[nodiscard]] Duration stretch() const override { return {}; }
     void set_watermarks_delay(Duration /*delay*/) override {}
     void settle(Instant /*now*/, Stamp /*mesh_time*/) override {}

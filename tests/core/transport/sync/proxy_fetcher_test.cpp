@@ -39,7 +39,7 @@ protected:
     Instant now;
 };
 
-TEST_F(ErrandsTest, OneThatNobodyServesGivesWayToTheNodesOwnRefill) {
+TEST_F(ErrandsTest, AnErrandThatNobodyServesGivesWayToTheNodesOwnRefill) {
     gate_asks_for({1991, 2000}, 0s);
     EXPECT_EQ(errands.first_gap(), own);
     gate_asks_for({1991, 2000}, 1s);

@@ -15,7 +15,7 @@ constexpr int reach = 2;
 RepairMesh::RepairMesh(int width, int height, Seed seed) : random_(seed) {
     for (int place = 0; place < width * height; ++place) {
         Member& member = members_.emplace_back(static_cast<NodeId>(place + 1), now_);
-        member.repair.set_forwarder(place % width % 2 == 0 && place / width % 2 == 0);
+        member.repair.gossip().set_forwarder(place % width % 2 == 0 && place / width % 2 == 0);
         for (int other = 0; other < width * height; ++other) {
             const int distance =
                 std::abs(place % width - other % width) + std::abs(place / width - other / width);

@@ -1,0 +1,64 @@
+#include "core/service/read/known_past.h"
+
+#include "core/service/command/command_body.h"
+
+namespace emberline::service {
+
+// The stamps of inherited entries mean nothing to this mesh's, for which the last one stands for them all.
+LogIndex KnownPast::last_before(LogIndex index, StandingKey key) const {
+    const LogIndex last = log_.last_filed_before(index, key);
+    const LogIndex inherited = config_.inheritance.entries;
+    return index > inherited ? std::max(last, inherited) : last;
+}
+
+std::optional<Entry> KnownPast::read(LogIndex index) const {
+    if (index == config_.inheritance.entries) {  // a successor begins an incident, at its time 0
+        return Entry{.index = index, .span = Span{0, 0}, .urgent = true};
+    }
+    if (index <= log_.unfiled_through()) {
+        return std::nullopt;
+    }
+    std::optional<Entry> entry = log_.entry(index);
+    if (!entry) {
+        const std::optional<StoredEntry> stored = log_.entry_store().read(index);
+        if (!stored) {
+            return std::nullopt;
+        }
+        entry = open_entry(index, *stored);
+        if (!stored->verdict && (entry->if_quiet_since || entry->retry_tag)) {
+            entry->verdict = Verdict::unknown;
+        }
+    }
+    roster_.judge(*entry);
+    return entry;
+}
+
+std::optional<Stamp> KnownPast::stamp_bound(LogIndex index) const {
+    return log_.stamp_bound(index);
+}
+
+std::optional<bool> KnownPast::reaches(const Entry& entry, NodeId unit) const {
+    if (entry.zone && (!roster_.can_tell(entry) || roster_.doubts(entry, unit))) {
+        return std::nullopt;
+    }
+    return roster_.is_target(entry, unit);
+}
+
+std::vector<NodeId> KnownPast::members(const Entry& entry) const {
+    std::vector<NodeId> units = roster_.history().members(entry);
+    std::erase_if(units, [&](NodeId unit) { return unit == config_.id || reaches(entry, unit) != true; });
+    if (roster_.is_target(entry, config_.id)) {
+        units.insert(std::ranges::lower_bound(units, config_.id), config_.id);
+    }
+    return units;
+}
+
+bool KnownPast::knows_all_members(const Entry& entry) const {
+    return reaches(entry, no_node).has_value();
+}
+
+bool KnownPast::begins_incident(const Entry& entry) const {
+    return emberline::begins_incident(config_.credentials.authority, entry.index, entry.payload);
+}
+
+}  // namespace emberline::service

@@ -1,0 +1,35 @@
+// Sends a command on behalf of a request, as any client would.
+#pragma once
+
+#include "daemon/host/node_host.h"
+#include "daemon/http/exchange.h"
+
+namespace emberline {
+
+struct Errand {
+    std::string text;
+    std::multimap<std::string, std::string> options;  // of POST /v1/commands
+};
+
+struct ErrandEnd {
+    LogIndex index = 0;                   // if this console's log has it, whatever its verdict
+    std::string error;                    // empty if it got as far as was asked
+    std::optional<HttpResponse> refusal;  // with that
+};
+
+class Errands {
+public:
+    Errands(NodeHost& host, HttpHandler submit) : host_(host), submit_(std::move(submit)) {}
+
+    // It is signed, so that every console can check it. It counts as given when `cause` was.
+    void send(const HttpRequest& cause, Errand errand, std::function<void(ErrandEnd)> then) const;
+    // Gives their ends in order, once all have ended.
+    void send_all(const HttpRequest& cause, std::vector<Errand> errands,
+                  const std::function<void(std::vector<ErrandEnd>)>& then) const;
+
+private:
+    NodeHost& host_;
+    HttpHandler submit_;
+};
+
+}  // namespace emberline

@@ -1,0 +1,97 @@
+#include "daemon/crew/kind_reader.h"
+
+#include "daemon/http/bad_input.h"
+
+namespace emberline {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t entries_at_once_max = 64;  // the same thread serves the radio
+constexpr std::chrono::seconds patience = 5s;    // for the rest of a pack, or a repair
+constexpr std::chrono::milliseconds idle_gap = 25ms;
+
+}  // namespace
+
+void KindReader::read(const ExchangePointer& exchange, LogIndex index,
+                      const std::function<void(Node&, Instant)>& then) {
+    await(exchange, std::max(index, host_.delivered()), WallClock::now(), then);
+}
+
+bool KindReader::is_whole() const {
+    return !doubted_at_ && host_.node().first_index() <= incident_.value_or(0) + 1;
+}
+
+void KindReader::await(const ExchangePointer& exchange, LogIndex index, WallTime since,
+                       const std::function<void(Node&, Instant)>& then) {
+    host_.soon([=, this](Node& node, Instant now) {
+        advance(node, now);
+        const WallDuration idle = WallClock::now() - std::max(since, moved_at_);
+        if (!search_ && through_.index >= index && incident_ == node.incident_began_at()) {
+            refusing_bad_input(*exchange, [&] { then(node, now); });
+        } else if (idle > host_.pace().real(patience)) {
+            exchange->reply(error_response(HttpStatus::unavailable, "refilling",
+                                           "this node cannot read a part of its log just now"));
+        } else {
+            exchange->after(idle < idle_gap ? 1ms : idle_gap,
+                            [=, this] { await(exchange, index, since, then); });
+        }
+    });
+}
+
+void KindReader::advance(Node& node, Instant now) {
+    if (is_checking_) {
+        return;
+    }
+    // It may be able to judge by now.
+    const bool reads_again = !search_ && doubted_at_ && WallClock::now() - *doubted_at_ > patience;
+    const LogPosition& last = search_ ? search_end_ : through_;
+    if (reads_again || incident_ != node.incident_began_at() ||
+        node.hash_at(last.index).value_or(0) != last.hash) {
+        incident_ = node.incident_began_at();
+        through_ = {*incident_, node.hash_at(*incident_).value_or(0)};
+        search_.reset();
+        doubted_at_.reset();
+        on_start_(*incident_);
+    }
+    if (const LogIndex end = host_.delivered(); !search_ && through_.index < end) {
+        search_.emplace(filter_, through_.index + 1, end, count_max_);
+        search_end_ = {end, node.hash_at(end).value_or(0)};
+    }
+    const auto progress = search_ ? host_.advance(*search_) : EntrySearch::Progress::damaged;
+    if (progress != EntrySearch::Progress::finished) {
+        moved_at_ = progress == EntrySearch::Progress::unfinished ? WallClock::now() : moved_at_;
+        return;
+    }
+    std::vector<service::Delivery> entries;
+    for (std::vector<LogIndex>& found = search_->found();
+         !found.empty() && entries.size() < entries_at_once_max; found.pop_back()) {
+        service::Reading reading = host_.read(now, found.back());
+        if (!std::holds_alternative<service::Delivery>(reading)) {
+            break;
+        }
+        entries.push_back(std::get<service::Delivery>(std::move(reading)));
+    }
+    is_checking_ = true;
+    host_.checker().check(std::move(entries), std::bind_front(&KindReader::take, this));
+}
+
+void KindReader::take(std::vector<Entry> checked) {
+    is_checking_ = false;
+    for (Entry& entry : checked) {
+        moved_at_ = WallClock::now();
+        if (entry.verdict == Verdict::applies) {
+            on_entry_(std::move(entry));
+        } else if (entry.verdict == Verdict::unknown ||
+                   (entry.verdict == Verdict::unproven && entry.proof.kind != ProofKind::none &&
+                    entry.proof.kind != ProofKind::macs)) {
+            doubted_at_ = moved_at_;
+        }
+    }
+    if (search_.value().found().empty()) {
+        through_ = search_end_;
+        search_.reset();
+    }
+}
+
+}  // namespace emberline

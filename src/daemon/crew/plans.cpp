@@ -1,0 +1,124 @@
+#include "daemon/crew/plans.h"
+
+#include <fmt/format.h>
+
+#include "core/base/require.h"
+#include "core/base/short_text.h"
+#include "core/service/command/topics.h"
+#include "daemon/api/command_topic.h"
+#include "daemon/api/target_words.h"
+#include "daemon/words/instruction.h"
+#include "table/csv_reader.h"
+#include "table/text.h"
+
+namespace emberline {
+namespace {
+
+constexpr std::size_t head_bytes_max = command_bytes_max - 16;  // its subject counts too
+
+// It makes the checks that sending would, so that no plan stops halfway. `words` are a command as in `send`.
+void add_step(CheckedPlan& checked, const std::string& to, std::string_view words, std::uint32_t start_s,
+              const RosterLog& roster) {
+    const Targets targets = parse_targets(to, roster);
+    const Submission submission{.payload = {words.begin(), words.end()},
+                                .targets = targets.units,
+                                .zone = targets.zone,
+                                .named_units = targets.named_units};
+    const std::string topic = topic_of(submission, std::nullopt, roster);
+    check_targets(submission, topic, std::nullopt, roster, true);
+    const Instruction instruction = read_instruction(submission.payload, topic);
+    if (instruction.action.empty() || instruction.action == call_off_action ||
+        words.find_first_of("={") != std::string_view::npos) {
+        throw InputError(in_quotes(words) + " is no action, such as sound, close or valve 40");
+    }
+    const Step step{to, topic, instruction.action, start_s};
+    const std::vector<NodeId> units = units_of(step, roster);
+    if (units.empty() || targets.units.size() > targets_max) {
+        throw InputError(units.empty() ? "this console's roster has no such zone"
+                                       : fmt::format("a list has at most {} units", targets_max));
+    }
+    // A unit holds one waiting command of a topic, so the second step would undo the first.
+    for (std::size_t place = 0; place < checked.units.size(); ++place) {
+        if (const auto twice = std::ranges::find_first_of(units, checked.units[place]);
+            twice != units.end() && checked.plan.steps[place].topic == topic) {
+            throw InputError(fmt::format("{} is in step {} already, and can take only one step as a {}",
+                                         roster.directory().name_of(*twice), place + 1, topic));
+        }
+    }
+    checked.plan.steps.push_back(step);
+    checked.units.push_back(units);
+    if (head_text(std::numeric_limits<RunId>::max(), checked.plan).size() > head_bytes_max) {
+        throw InputError("it has too many steps or units for one command to list; name zones, or split it");
+    }
+}
+
+}  // namespace
+
+std::vector<CheckedPlan> read_plans(const std::filesystem::path& file, const RosterLog& roster) {
+    constexpr std::array columns{"plan", "to|targets", "action", "start_s|start"};
+    CsvReader table{file, {columns[0], columns[1], columns[2], columns[3]}};
+    std::vector<CheckedPlan> plans;
+    while (table.next()) {
+        const std::string name = plain_name(table.text(table.column(columns[0])));
+        if (name.empty() || short_text_fault(name)) {
+            table.fail(table.column(columns[0]), "is no name of up to 32 bytes");
+        }
+        auto plan = std::ranges::find(plans, name, [](const CheckedPlan& one) { return one.plan.name; });
+        plan = plan != plans.end() ? plan : plans.insert(plan, {.plan = {.name = name}});
+        try {
+            const std::string_view start = table.text(table.column(columns[3]));
+            const std::optional<std::uint32_t> start_s =
+                start.empty() ? 0 : parse_number<std::uint32_t>(start);
+            if (!start_s || *start_s > start_max_s || table.has_text_past_titles()) {
+                throw InputError(fmt::format(
+                    "its start is no whole number of seconds up to {}, or is not last", start_max_s));
+            }
+            add_step(*plan, std::string{table.text(table.column(columns[1]))},
+                     table.text(table.column(columns[2])), *start_s, roster);
+        } catch (const InputError& error) {
+            if (plan->fault.empty()) {
+                plan->fault = fmt::format("{}, line {}: {}", file.string(), table.line(), error.what());
+            }
+        }
+    }
+    return plans;
+}
+
+CheckedPlan plan_test(const std::string& to, const std::vector<std::string>& topics,
+                      const RosterLog& roster) {
+    CheckedPlan test{.plan = {.name = "test", .is_test = true}};
+    for (const std::string& topic : topics) {
+        // A unit whose kind is vague would owe a report that nothing gives.
+        const std::vector<NodeId> owing = units_of({to, topic}, roster);
+        std::vector<unsigned> ids;
+        for (const NodeId unit : owing) {
+            if (std::ranges::count(topics_of_kind(roster.directory().label_of(unit).kind), topic) > 0) {
+                ids.push_back(fmt::underlying(unit));
+            }
+        }
+        if (!ids.empty()) {
+            add_step(test, ids.size() == owing.size() ? to : fmt::to_string(fmt::join(ids, ",")),
+                     fmt::format("{}{} run", topic, test_ending), 0, roster);
+        }
+    }
+    return !test.units.empty() ? test
+                               : throw InputError(fmt::format("no unit of {} has {} in its kind",
+                                                              in_quotes(to), fmt::join(topics, " or ")));
+}
+
+std::vector<NodeId> units_of(const Step& step, const RosterLog& roster, LogIndex index) {
+    Targets targets = parse_targets(step.to, roster);
+    std::set<NodeId> units;
+    std::ranges::copy(targets.named_units.value_or(targets.units), std::inserter(units, units.end()));
+    if (!targets.zone.empty()) {
+        targets.listed_zones = {targets.zone};
+    }
+    for (const std::string& zone : targets.listed_zones) {
+        std::ranges::copy_if(
+            roster.members(zone, index), std::inserter(units, units.end()),
+            [&](NodeId unit) { return member_owes_report(roster.label_at(unit, index).kind, step.topic); });
+    }
+    return {units.begin(), units.end()};
+}
+
+}  // namespace emberline

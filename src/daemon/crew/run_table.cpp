@@ -1,0 +1,238 @@
+#include "daemon/crew/run_table.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+#include <ranges>
+
+#include "core/base/names.h"
+#include "core/base/require.h"
+#include "core/service/command/topics.h"
+#include "daemon/crew/plans.h"
+#include "daemon/words/instruction.h"
+#include "table/text.h"
+
+namespace emberline {
+namespace {
+
+constexpr std::size_t entries_kept = 1024;
+
+// Gravest first.
+enum class Progress : std::uint8_t {
+    not_sent,
+    failed,
+    disputed,
+    overtaken,
+    no_word,
+    no_report,
+    waiting,
+    called_off,
+    done
+};
+constexpr std::array<std::string_view, 9> progress_names{
+    "not sent", "failed", "disputed", "overtaken", "no word", "no report", "waiting", "called off", "done"};
+
+// In a large zone only the first failures have their reasons.
+Progress progress_of(ReceiptState receipt, std::string_view reason, bool is_early, bool is_called_off) {
+    const bool may_be_call_off = reason.empty() || reason == "called off" || reason == "superseded";
+    switch (receipt) {
+        case ReceiptState::unknown:
+            return Progress::no_word;
+        case ReceiptState::delivered:
+            return is_early ? Progress::waiting : Progress::no_report;
+        case ReceiptState::done:
+            return Progress::done;
+        case ReceiptState::disputed:
+            return Progress::disputed;
+        case ReceiptState::failed:
+            return is_called_off && may_be_call_off ? Progress::called_off : Progress::failed;
+        case ReceiptState::cancelled:
+            break;
+    }
+    return is_called_off ? Progress::called_off : Progress::overtaken;
+}
+
+Document time_or_null(std::optional<DayTime> time) {
+    return text_or_null(time ? utc_text(*time) : "");
+}
+
+}  // namespace
+
+Step call_off_for(const Step& step) {
+    return {
+        .topic = step.topic,
+        .action = std::string{step.topic == siren_topic && step.action != "stop" ? "stop" : call_off_action}};
+}
+
+void RunTable::Cell::learn(ReceiptState news, const std::string& its_reason) {
+    receipt = std::max(receipt, news);
+    reason = reason.empty() ? its_reason : reason;
+    if (receipt == ReceiptState::done && !heard) {
+        heard = std::chrono::floor<DayTime::duration>(std::chrono::system_clock::now());
+    }
+}
+
+RunTable::Cells& RunTable::cells_of(const Entry& entry) {
+    const auto [known, is_new] = known_.try_emplace(entry.hash);
+    if (!is_new) {
+        return known->second;
+    }
+    oldest_first_.push_back(entry.hash);
+    if (oldest_first_.size() > entries_kept) {
+        known_.erase(oldest_first_.front());
+        oldest_first_.pop_front();
+    }
+    const RosterLog& roster = host_.node().roster();
+    for (const NodeId unit : entry.zone ? roster.members(entry) : entry.targets) {
+        if (owes_report(entry, unit, roster.label_at(unit, entry.index).kind)) {
+            known->second[unit] = {};
+        }
+    }
+    return known->second;
+}
+
+void RunTable::note(const CommandUpdate& update) {
+    const std::optional<Entry> entry = update.index ? host_.unchecked_entry(*update.index) : std::nullopt;
+    for (const Receipt& receipt : entry ? std::span{update.receipts} : std::span<const Receipt>{}) {
+        if (Cells& cells = cells_of(entry.value()); cells.contains(receipt.target)) {
+            const auto reason = update.reasons.find(receipt.target);
+            cells[receipt.target].learn(receipt.state, reason == update.reasons.end() ? "" : reason->second);
+        }
+    }
+}
+
+void RunTable::refresh(const Run& run) {
+    const auto learn = [this](const auto& each) {
+        for (auto& [unit, cell] : cells_of(each.second)) {
+            const LastCommand last = host_.node().fate_of(each.second, unit);
+            cell.learn(last.receipt, last.reason);
+        }
+    };
+    std::ranges::for_each(run.sent, learn);
+    std::ranges::for_each(run.call_offs, learn);
+}
+
+// A step that the log lacks may still be on its way, to the units that it had when the run began, or has now.
+RunTable::Cells RunTable::cells_of(const Run& run, std::size_t place) {
+    if (run.sent.contains(place)) {
+        return cells_of(run.sent.at(place));
+    }
+    Cells cells;
+    try {
+        for (const LogIndex index : {run.head.index, end_of_log}) {
+            for (const NodeId unit : units_of(run.plan.steps.at(place), host_.node().roster(), index)) {
+                cells[unit] = {};
+            }
+        }
+    } catch (const InputError&) {  // NOLINT(bugprone-empty-catch): a lost name overrides the step too
+    }
+    return cells;
+}
+
+bool RunTable::is_open(const Entry& entry) {
+    return std::ranges::any_of(cells_of(entry),
+                               [](const auto& cell) { return cell.second.receipt < ReceiptState::done; });
+}
+
+std::vector<NodeId> RunTable::to_call_off(const Run& run, std::size_t place) {
+    const bool lasts = call_off_for(run.plan.steps.at(place)).action != call_off_action;
+    Cells cells = run.plan.is_test ? Cells{} : cells_of(run, place);
+    std::erase_if(cells, [&](const auto& each) {
+        const ReceiptState receipt = each.second.receipt;
+        return (receipt >= ReceiptState::done && (!lasts || receipt != ReceiptState::done)) ||
+               host_.node().roster().holder(each.first).is_retired;
+    });
+    for (auto [call_off, end] = run.call_offs.equal_range(place); call_off != end; ++call_off) {
+        for (const auto& [unit, cell] : cells_of(call_off->second)) {
+            cells.erase(cell.receipt == ReceiptState::done ? unit : no_node);
+        }
+    }
+    const auto units = cells | std::views::keys;
+    return {units.begin(), units.end()};
+}
+
+Document RunTable::row(const Step& step, const Entry* entry, const Cells& cells, bool is_called_off,
+                       Instant now) const {
+    std::optional<DayTime> starts;
+    bool is_early = false;
+    if (entry != nullptr) {
+        const double start_s = start_for(instruction_of(*entry), no_node, "").value_or(0);
+        const auto start = std::chrono::round<Duration>(
+            std::chrono::duration<double>{std::min<double>(start_s, start_max_s)});
+        is_early = host_.freshness(now, *entry).since_stamp.value_or(start) < start;
+        if (const std::optional<DayClock::Date> date = logbook_.date_of(*entry)) {
+            starts = date->time + std::chrono::round<DayTime::duration>(host_.on_machine_clock(start) *
+                                                                        host_.config().radio.slowdown);
+        }
+    }
+    const Progress if_unsent = is_called_off ? Progress::called_off : Progress::not_sent;
+    std::map<Progress, std::size_t> counts;
+    Document units = Document::array();
+    for (const auto& [unit, cell] : cells) {
+        const Progress progress =
+            entry != nullptr ? progress_of(cell.receipt, cell.reason, is_early, is_called_off) : if_unsent;
+        ++counts[progress];
+        units.push_back({{"node", unit},
+                         {"name", text_or_null(host_.node().roster().name_at(
+                                      unit, entry != nullptr ? entry->index : end_of_log))},
+                         {"state", name_of(progress, progress_names)},
+                         {"reason", text_or_null(progress == Progress::failed ? printable(cell.reason) : "")},
+                         {"done_by", time_or_null(progress == Progress::done ? cell.heard : std::nullopt)}});
+    }
+    std::vector<std::string> summary;
+    for (const auto& [progress, count] : counts) {
+        summary.push_back(fmt::format("{} {}", count, name_of(progress, progress_names)));
+    }
+    const Progress if_nobody = entry != nullptr ? Progress::failed : if_unsent;
+    return {{"to", printable(step.to)},
+            {"topic", printable(step.topic)},
+            {"action", printable(step.action)},
+            {"start_s", step.start_s},
+            {"index", entry != nullptr ? Document(entry->index) : Document{}},
+            {"starts", time_or_null(starts)},
+            {"state", name_of(counts.empty() ? if_nobody : counts.begin()->first, progress_names)},
+            {"summary", fmt::to_string(fmt::join(summary, ", "))},
+            {"units", std::move(units)}};
+}
+
+Document RunTable::document(const Run& run, Instant now) {
+    Document steps = Document::array();
+    Document call_offs = Document::array();
+    bool can_call_off = false;
+    for (std::size_t place = 0; const Step& step : run.plan.steps) {
+        const Entry* const entry = run.sent.contains(place) ? &run.sent.at(place) : nullptr;
+        steps.push_back(row(step, entry, cells_of(run, place), run.call_offs.contains(place), now));
+        can_call_off = can_call_off || !to_call_off(run, place).empty();
+        ++place;
+    }
+    for (const auto& [place, entry] : run.call_offs) {
+        Step step = call_off_for(run.plan.steps.at(place));
+        step.to = run.plan.steps.at(place).to;
+        call_offs.push_back(row(step, &entry, cells_of(entry), false, now));
+    }
+    const auto is_awaited = [this](const auto& each) { return is_open(each.second); };
+    const char* state = "failed";
+    if (!run.call_offs.empty()) {
+        const char* const if_not_all = std::ranges::any_of(run.call_offs, is_awaited) ? "calling off" : state;
+        state = can_call_off ? if_not_all : "called off";
+    } else if (run.sent.size() < run.plan.steps.size()) {
+        state = "half sent";
+    } else if (std::ranges::any_of(run.sent, is_awaited)) {
+        state = "running";
+    } else if (std::ranges::all_of(steps, [](const Document& step) { return step.at("state") == "done"; })) {
+        state = "done";
+    }
+    const std::optional<DayClock::Date> date = logbook_.date_of(run.head);
+    return {{"id", run.id},
+            {"name", printable(run.plan.name)},
+            {"test", run.plan.is_test},
+            {"console", run.head.console},
+            {"index", run.head.index},
+            {"time", time_or_null(date ? std::optional{date->time} : std::nullopt)},
+            {"state", state},
+            {"can_call_off", can_call_off},
+            {"steps", std::move(steps)},
+            {"call_offs", std::move(call_offs)}};
+}
+
+}  // namespace emberline

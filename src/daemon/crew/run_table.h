@@ -1,0 +1,50 @@
+// Each step of a run at each unit. The CLI, the page and the Python client show this, and judge nothing.
+#pragma once
+
+#include "daemon/api/documents.h"
+#include "daemon/crew/runs.h"
+#include "daemon/host/node_host.h"
+#include "daemon/logbook/logbook.h"
+
+namespace emberline {
+
+class RunTable {
+public:
+    RunTable(NodeHost& host, const Logbook& logbook) : host_(host), logbook_(logbook) {}
+
+    // Of a command of this console's about a run. Only these tell when a report came.
+    void note(const CommandUpdate& update);
+    [[nodiscard]] Document document(const Run& run, Instant now);
+    // Learns what the node has heard. The others go by that.
+    void refresh(const Run& run);
+    // Whether a unit may yet report on it.
+    [[nodiscard]] bool is_open(const Entry& entry);
+    // The units that may yet carry the step out, or still sound, and have not confirmed a call-off.
+    [[nodiscard]] std::vector<NodeId> to_call_off(const Run& run, std::size_t place);
+
+private:
+    struct Cell {
+        ReceiptState receipt = ReceiptState::unknown;
+        std::string reason;
+        std::optional<DayTime> heard;  // of its outcome
+
+        void learn(ReceiptState news, const std::string& its_reason);
+    };
+    using Cells = std::map<NodeId, Cell>;
+
+    // A unit tells a census only its last outcomes, so the earlier ones are kept here.
+    [[nodiscard]] Cells& cells_of(const Entry& entry);
+    [[nodiscard]] Cells cells_of(const Run& run, std::size_t place);
+    [[nodiscard]] Document row(const Step& step, const Entry* entry, const Cells& cells, bool is_called_off,
+                               Instant now) const;
+
+    NodeHost& host_;
+    const Logbook& logbook_;
+    std::map<LogHash, Cells> known_;
+    std::deque<LogHash> oldest_first_;
+};
+
+// What calls the step off.
+[[nodiscard]] Step call_off_for(const Step& step);
+
+}  // namespace emberline

@@ -1,0 +1,56 @@
+// A run is one use of a plan, or one silent test. The log alone has all of it, under one subject: a head that
+// lists its steps, a command for each step, and any that call steps off. journal/crew-jobs.md has the
+// reasons.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "core/service/command/entry.h"
+
+namespace emberline {
+
+inline constexpr std::string_view run_subject = "run";
+inline constexpr std::uint32_t start_max_s = 86'400;
+
+using RunId = std::uint32_t;
+
+struct Step {
+    std::string to;  // as `send --to` takes it
+    std::string topic;
+    std::string action;
+    std::uint32_t start_s = 0;  // 0 for at once
+    bool operator==(const Step&) const = default;
+};
+
+struct Plan {
+    std::string name;
+    std::vector<Step> steps;
+    bool is_test = false;
+    bool operator==(const Plan&) const = default;
+};
+
+struct Run {
+    RunId id = 0;
+    Plan plan;
+    Entry head;
+    std::map<std::size_t, Entry> sent;  // by the step's place
+    std::multimap<std::size_t, Entry> call_offs;
+};
+
+[[nodiscard]] std::string head_text(RunId id, const Plan& plan);
+// Its remark names the run and the step.
+[[nodiscard]] std::string step_text(RunId id, std::size_t place, const Step& step);
+
+class Runs {
+public:
+    // Takes the subject's entries that apply, in order. It passes over any that is none of the above.
+    void add(Entry entry);
+    [[nodiscard]] const Run* find(RunId id) const;
+    [[nodiscard]] const std::deque<Run>& newest_first() const { return runs_; }
+
+private:
+    std::deque<Run> runs_;
+};
+
+}  // namespace emberline

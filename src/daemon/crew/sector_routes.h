@@ -1,0 +1,31 @@
+#pragma once
+
+#include "daemon/crew/errand.h"
+#include "daemon/crew/kind_reader.h"
+#include "daemon/crew/sectors.h"
+
+namespace emberline {
+
+// /v1/sectors, at a console.
+class SectorRoutes {
+public:
+    SectorRoutes(NodeHost& host, const Errands& errands);
+
+    void list(const HttpRequest& request, const ExchangePointer& exchange);
+    void change(const HttpRequest& request, const ExchangePointer& exchange);
+
+private:
+    // Once the log has `index`. Refuses the request unless this console has every step up to there.
+    void with_sectors(const ExchangePointer& exchange, LogIndex index,
+                      std::function<void(Node&, Instant)> then);
+    void send(const HttpRequest& request, const ExchangePointer& exchange, const SectorStep& step);
+    [[nodiscard]] std::string line_of(const std::string& name) const;
+    [[nodiscard]] HttpResponse refusal(const std::string& name, std::string_view why) const;
+
+    NodeHost& host_;
+    const Errands& errands_;
+    Sectors sectors_;
+    KindReader reader_;
+};
+
+}  // namespace emberline

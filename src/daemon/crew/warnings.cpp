@@ -1,0 +1,63 @@
+#include "daemon/crew/warnings.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "core/service/receipt/receipt_sheet.h"
+#include "daemon/api/documents.h"
+#include "daemon/api/query_options.h"
+#include "daemon/crew/sectors.h"
+#include "table/text.h"
+
+namespace emberline {
+namespace {
+
+constexpr std::uint64_t entries_max = 4096;  // a console may be in a zone that has had a million commands
+constexpr std::size_t messages_kept = outcomes_kept_max / 2;  // the node remembers its reports on so many
+
+// The step may not have counted, and others may have followed it.
+std::string words_of(const Entry& entry) {
+    const std::optional<SectorStep> step = sector_step_in(entry);
+    if (!step) {
+        return payload_text(entry.payload);
+    }
+    return printable(step->verb == SectorVerb::offer
+                         ? fmt::format("Offer of {}: see the sectors", step->sector)
+                         : fmt::format("Seizure of {} ({}): see the sectors", step->sector, step->reason));
+}
+
+}  // namespace
+
+Warnings::Warnings(NodeHost& host)
+    : host_(host),
+      reader_(
+          host, {.unit = host.config().id}, entries_max, [this](LogIndex) { messages_.clear(); },
+          std::bind_front(&Warnings::add, this)) {}
+
+// Only a new incident supersedes a message.
+void Warnings::add(Entry entry) {
+    if (entry.topic == message_topic && !is_superseded_at(entry, host_.config().id)) {
+        messages_.push_front(std::move(entry));
+        messages_.resize(std::min(messages_.size(), messages_kept));
+    }
+}
+
+void Warnings::list(const HttpRequest& request, const ExchangePointer& exchange) {
+    const QueryOptions none{request, {}};
+    reader_.read(exchange, 0, [this, exchange](Node& node, Instant now) {
+        std::string lines;
+        for (const Entry& entry : messages_) {
+            if (!node.reported_outcome(entry.index)) {
+                lines += to_line({{"cursor", cursor_text({host_.config().mesh, entry.index, entry.hash})},
+                                  {"console", entry.console},
+                                  {"from", printable(node.roster().directory().name_of(entry.console))},
+                                  {"text", words_of(entry)},
+                                  {"age_min_s", seconds_or_null(host_.freshness(now, entry).age_min)}});
+            }
+        }
+        exchange->reply({.content_type = json_lines_type, .body = lines});
+    });
+}
+
+}  // namespace emberline

@@ -1,0 +1,112 @@
+// The plans, and the newest runs with each step at each unit. The console judges all of it.
+
+import { ask } from "./ask.js";
+import { button, byId, call, element, factsOf, onButton, show, timeOfDay } from "./page.js";
+import { nameOf } from "./roster.js";
+import { askForJob, randomWord } from "./rows.js";
+import { mayHaveMissed } from "./taps.js";
+
+const PLANS_POLL_MS = 5000;
+const UNITS_SHOWN = 12; // of a step, until somebody asks for all
+const TONES = { done: "good", "called off": "plain", running: "wait", "calling off": "wait", waiting: "wait", "no word": "wait", "no report": "wait" };
+
+let plans = [];
+let plansAt = -Infinity;
+let fileFault = "";
+let runs = [];
+let problem = "";
+let redraw = null;
+const busy = new Set();
+const unfolded = new Set();
+
+export async function refreshRuns() {
+  if (performance.now() - plansAt > PLANS_POLL_MS) {
+    plansAt = performance.now();
+    [plans, fileFault] = await call("v1/plans").then((lines) => [lines, ""], (error) => [[], `No plan can be read: ${error.message}`]);
+  }
+  runs = await call("v1/runs?stale");
+}
+
+const stepWords = ({ topic, action, to, start_s: start }) =>
+  `${["gate", "siren"].includes(topic) ? "" : `${topic} `}${action} ${to}${start > 0 ? ` after ${start} s` : ""}`;
+const badge = (state) => element("span", `state ${TONES[state] || "bad"}`, state);
+
+function stepRow(step, run) {
+  const units = [...step.units].sort((one, other) => (other.state === step.state) - (one.state === step.state));
+  const shown = unfolded.has(run.id) ? units : units.slice(0, UNITS_SHOWN);
+  return element("li", "", element("bdi", "name text", stepWords(step)), badge(step.state),
+    element("div", "detail", ...factsOf([step.summary, step.starts && `from ${timeOfDay(step.starts)}`])),
+    ...shown.map(({ node, name, state, reason, done_by: time }) => element("div", "detail facts",
+      ...factsOf([name || `node ${node}`, time ? `done by ${timeOfDay(time)}` : state, reason]))));
+}
+
+function control(word, value, className = "quiet") {
+  const made = Object.assign(button(className, value, word, word), { disabled: busy.has(`${word} ${value}`) });
+  made.dataset.sends = "";
+  return made;
+}
+
+function runCard(run, mayAct) {
+  const steps = [...run.steps, ...run.call_offs];
+  return element("div", "run",
+    element("h2", "", element("bdi", "text", run.name), badge(run.state)),
+    element("p", "facts", ...factsOf([`from ${nameOf(run.console)}`, timeOfDay(run.time)])),
+    element("div", "buttons", mayAct && run.can_call_off ? control("Call off", run.id, "") : "",
+      mayAct && run.state === "half sent" ? control("Finish", run.id) : "",
+      steps.some(({ units }) => units.length > UNITS_SHOWN) ? button("quiet", run.id, "fold", unfolded.has(run.id) ? "Fewer units" : "All units") : ""),
+    element("ul", "outcomes", ...steps.map((step) => stepRow(step, run))));
+}
+
+export function showRuns(status) {
+  const shown = runs.filter((run, place) => place === 0 || run.state === "half sent"
+    || (run.can_call_off && (run.state !== "done" || runs.findIndex(({ name }) => name === run.name) === place)));
+  const buttons = status.read_only ? [] : plans.map(({ name }) => Object.assign(control("Run", name, ""), { textContent: name }));
+  byId("plans").hidden = buttons.length + shown.length === 0 && !fileFault && !problem;
+  show("plan-buttons", ...buttons);
+  show("plan-problem", problem || fileFault);
+  show("runs", ...shown.map((run) => runCard(run, !status.read_only)));
+}
+
+async function post(pressed, path, options) {
+  busy.add(pressed);
+  problem = "";
+  redraw();
+  try {
+    const run = await askForJob(path, options);
+    runs = [run, ...runs.filter(({ id }) => id !== run.id)].sort((one, other) => other.index - one.index);
+  } catch (error) {
+    problem = error.message;
+  }
+  plansAt = -Infinity;
+  busy.delete(pressed);
+  redraw();
+}
+
+async function onPlan({ value }) {
+  const { steps, fault, checksum } = plans.find(({ name }) => name === value);
+  problem = fault ? `It cannot run: ${fault}` : "";
+  redraw();
+  const lines = steps.flatMap((step) => ["\n", element("bdi", "detail", `${stepWords(step)}: ${step.units.length} unit${step.units.length === 1 ? "" : "s"}`)]);
+  if (!fault && await ask(["Run ", element("bdi", "", value), "?", ...lines], "Run")) {
+    await post(`Run ${value}`, "v1/runs", { plan: value, expect: checksum, id: randomWord(), first_try: true });
+  }
+}
+
+export const startTest = (test) => busy.has("Test") || post("Test", "v1/runs", { test, id: randomWord(), first_try: true });
+
+async function onRun({ value, dataset: { means } }, tap) {
+  const run = runs.find(({ id }) => id === Number(value));
+  const isCallOff = means === "Call off";
+  if (means === "fold") {
+    unfolded[unfolded.has(run.id) ? "delete" : "add"](run.id);
+    redraw();
+  } else if ((isCallOff && !mayHaveMissed(tap)) || await ask([`${means} `, element("bdi", "", run.name), "?"], means)) {
+    await post(`${means} ${value}`, `v1/runs/${isCallOff ? "call-off" : "finish"}`, { id: value });
+  }
+}
+
+export function startRuns(draw) {
+  redraw = draw;
+  onButton("plan-buttons", onPlan);
+  onButton("runs", onRun);
+}

@@ -1,0 +1,59 @@
+// Who holds each sector, and the steps that this console can take.
+
+import { ask } from "./ask.js";
+import { button, byId, call, capital, element, onButton, show } from "./page.js";
+import { askForJob } from "./rows.js";
+
+let sectors = [];
+let doubt = "";
+let problem = "";
+const awaited = new Set(); // sectors whose steps have no answer yet
+let redraw = null;
+
+export async function refreshSectors() {
+  [sectors, doubt] = await call("v1/sectors").then((lines) => [lines, ""], (error) => [[], `Holders are not known: ${error.message}`]);
+}
+
+function stepsFor({ holder, offered_to: offered }, self) {
+  if (holder === self) {
+    return [offered ? "take" : "offer", "release"];
+  }
+  return [holder ? (offered === self && "accept") || "seize" : "take"];
+}
+
+export function showSectors(status) {
+  const control = (sector, step) => Object.assign(
+    button("quiet", sector.sector, `${step} ${sector.index}`, step === "take" && sector.holder ? "Keep" : capital(step)), { disabled: awaited.has(sector.sector) });
+  byId("new-sector").hidden = status.read_only;
+  show("sector-problem", awaited.size > 0 ? "It is not decided yet…" : problem || doubt);
+  show("sector-rows", ...sectors.map((sector) => element("li", "",
+    element("div", "text", element("bdi", "name", sector.sector), " ", element("bdi", "", sector.summary),
+      sector.holder === status.node ? element("span", "state active", "yours") : ""),
+    element("div", "buttons", ...(status.read_only ? [] : stepsFor(sector, status.node).map((step) => control(sector, step)))))));
+}
+
+// Each step asks first, since a drone may be in the air. `after` is its last step as the page showed it.
+async function change(step, sector, after) {
+  const field = { offer: ["to", "To which console?"], seize: ["reason", "Why? Its holder is told."] }[step];
+  const answer = await ask([`${capital(step)} `, element("bdi", "", sector), "?"], capital(step), field?.[1]);
+  if (!answer) {
+    return;
+  }
+  awaited.add(sector);
+  redraw();
+  problem = await askForJob("v1/sectors", { step, sector, ...(after && { after }), ...(field && { [field[0]]: answer }) })
+    .then(() => "", (error) => error.message);
+  await refreshSectors();
+  awaited.delete(sector);
+  redraw();
+}
+
+export function startSectors(draw) {
+  redraw = draw;
+  onButton("sector-rows", ({ value, dataset }) => change(dataset.means.split(" ")[0], value, dataset.means.split(" ")[1]));
+  byId("new-sector").addEventListener("submit", (event) => {
+    event.preventDefault();
+    change("take", byId("sector-name").value);
+    event.target.reset();
+  });
+}

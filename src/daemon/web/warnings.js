@@ -1,0 +1,49 @@
+// Other crews' messages. One fills the banner and sounds until somebody at this console presses Seen.
+
+import { button, byId, call, element, factsOf, onButton, show, spanOf } from "./page.js";
+import { sendNew } from "./rows.js";
+
+const RING_GAP_MS = 1500;
+const RING_S = 0.5;
+
+let warnings = []; // newest first
+let audio = null; // a browser allows none before the first tap
+
+export async function refreshWarnings() {
+  warnings = await call("v1/warnings");
+}
+
+export const warningHeadline = () => warnings.length > 0 && ["bad", ...factsOf([warnings[0].text, warnings[0].from])];
+
+export function showWarnings(status) {
+  byId("warnings").hidden = warnings.length === 0;
+  byId("warn").hidden = status.read_only;
+  show("warning-rows", ...warnings.map(({ cursor, from, text, age_min_s: age }) => element("li", "",
+    element("div", "", element("div", "name text", text), ...factsOf([from, age >= 5 && `at least ${spanOf(age)} ago`])),
+    status.read_only ? "" : button("quiet", cursor, "", "Seen"))));
+}
+
+function ring() {
+  if (warnings.length > 0 && audio?.state === "running") {
+    const tone = new OscillatorNode(audio, { type: "square", frequency: 880 });
+    tone.connect(audio.destination);
+    tone.start();
+    tone.stop(audio.currentTime + RING_S);
+    navigator.vibrate?.(RING_S * 1000);
+  }
+}
+
+export function startWarnings(redraw) {
+  document.addEventListener("click", ({ isTrusted }) => isTrusted && (audio = audio || new AudioContext()).resume(), { capture: true });
+  setInterval(ring, RING_GAP_MS);
+  onButton("warning-rows", ({ value }) => call(`v1/log/${value}/done?stale`, { method: "POST" }).then(refreshWarnings)
+    .then(() => show("seen-problem"), (error) => show("seen-problem", error.message)).then(redraw));
+  byId("warn").addEventListener("submit", async (event) => {
+    event.preventDefault();
+    const answer = sendNew(new URLSearchParams({ topic: "message", urgent: true }), byId("warn-text").value);
+    event.target.reset();
+    const refusal = await answer;
+    show("warn-problem", refusal ? `Not sent: ${refusal}` : "");
+    redraw();
+  });
+}

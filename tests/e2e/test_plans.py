@@ -1,0 +1,183 @@
+"""A plan is sent in one step, shown at every console, finished by any, and called off."""
+
+import contextlib
+import json
+import uuid
+
+import pytest
+from crew_site import PLANS, CrewSite, await_run, table_of
+from live_mesh import PATIENCE_S, eventually
+from pages import await_text, is_wider_than_phone, text_of
+from test_board import open_board, press
+from test_python_client import client  # noqa: F401
+
+ALL_DONE = [{"siren-3": "done"}, {"siren-4": "done"}, {"gate-5": "done", "gate-6": "done"}]
+
+
+@pytest.fixture
+def site(emberline, tmp_path):
+    with contextlib.closing(CrewSite(emberline, tmp_path)) as made:
+        yield made.begin()
+
+
+def send_head(console, run, steps, name="by-hand"):
+    """As a console that burnt before it could send any step."""
+    head = json.dumps({"run": run, "name": name, "test": False, "steps": steps})
+    return console.send(head, subject="run", require_proof="true")
+
+
+def test_one_command_previews_a_plan_sends_it_and_tables_each_unit(site, cli):
+    base = site.consoles[0]
+    preview = cli("run", "Evacuate East", "--preview", "--data", base.data).stdout
+    assert "gate close to zone:town, after 12 s: 2 units" in preview and base.status()["delivered"] == 0
+    run = cli("run", "evacuate-east", "--data", base.data, "--timeout", PATIENCE_S, "--json")
+    assert run["state"] == "done" and table_of(run) == ALL_DONE
+    assert site.moves() == [["sound"], ["sound"], ["close"], ["close"]]
+    assert all(unit["done_by"] for step in run["steps"] for unit in step["units"])
+    assert [step["starts"] for step in run["steps"]] == sorted({step["starts"] for step in run["steps"]})
+    assert "gate-6               done by" in cli("run", "--show", "--data", base.data).stdout
+
+    again = cli("run", "evacuate-east", "--id", run["id"], "--data", base.data, "--json")
+    assert again["index"] == run["index"] and base.status()["delivered"] == 4
+
+
+def test_a_call_off_stops_the_sirens_and_moves_no_gate(site, cli):
+    base, truck = site.consoles
+    base.send("open", targets="gate-5", wait="confirmed")
+    cli("run", "slow", "--data", base.data, "--timeout", 5, code=4)
+    eventually(lambda: site.moves()[0] == ["sound"])
+    await_run(truck, "running")
+    run = cli("run", "slow", "--call-off", "--data", truck.data, "--timeout", PATIENCE_S, "--json")
+    assert run["state"] == "called off" and not run["can_call_off"]
+    eventually(lambda: table_of(await_run(truck, "called off"), "call_offs") == ALL_DONE)
+    assert site.moves() == [["sound", "stop"], ["stop"], ["open"], []]
+    eventually(lambda: table_of(await_run(base, "called off")) == [
+        {"siren-3": "done"}, {"siren-4": "called off"}, {"gate-5": "called off", "gate-6": "called off"}])
+    eventually(lambda: truck.call("GET", "/v1/nodes", target="gate-5").json["condition"] == "well")
+
+
+def test_a_call_off_ends_both_runs_of_a_plan_that_two_crews_started_and_no_test_hides_them(site):
+    base, truck = site.consoles
+    for console in base, truck:
+        assert console.call("POST", "/v1/runs", plan="slow").status == 200
+    for _ in range(6):
+        truck.call("POST", "/v1/runs", test="zone:town")
+    assert [run["name"] for run in truck.call("GET", "/v1/runs").lines] == ["test", "slow", "slow"]
+    assert site.spawn("run", "--call-off", "--data", truck.data, "--timeout", PATIENCE_S).wait() == 0
+    assert [run["state"] for run in truck.call("GET", "/v1/runs", plan="slow").lines] == ["called off"] * 2
+
+
+def test_a_call_off_reaches_a_unit_that_has_left_the_zone(site, cli):
+    base = site.consoles[0]
+    run = base.call("POST", "/v1/runs", plan="slow").json
+    roster = site.folder / "nodes.csv"
+    roster.write_text(roster.read_text().replace("gate-6,town", "gate-6,elsewhere"))
+    cli("provision", roster, "--out", "bundles", "--rename", "--data", base.data)
+    base.call("POST", "/v1/runs/call-off", id=run["id"])
+    eventually(lambda: table_of(await_run(base, "called off"), "call_offs") == ALL_DONE)
+
+
+def test_a_second_console_shows_the_same_table_after_the_first_has_burnt(site):
+    base, truck = site.consoles
+    site.plans.write_text(PLANS + "now,zone:canyon,sound,\nnow,zone:ridge,sound,\nnow,zone:town,close,\n")
+    base.call("POST", "/v1/runs", plan="now")
+    first = await_run(base, "done")
+    # A census tells only of each unit's last command.
+    base.send("stop", targets="zone:canyon,zone:ridge", wait="confirmed")
+    base.send("open", targets="zone:town", wait="confirmed")
+    base.kill()
+    site.plans.unlink()
+    second = await_run(truck, "done")
+    assert (second["id"], table_of(second)) == (first["id"], ALL_DONE)
+    assert len(truck.call("GET", "/v1/log").lines) == 6
+
+
+def test_two_consoles_finish_a_half_sent_plan_at_once_and_each_step_is_carried_out_once(site):
+    base, truck = site.consoles
+    send_head(base, 7, [["zone:canyon", "siren", "sound", 0], ["zone:ridge", "siren", "sound", 0],
+                        ["zone:town", "gate", "close", 5]])
+    base.send("siren sound: run 7 step 1", targets="zone:canyon", subject="run")
+    assert table_of(await_run(truck, "half sent"))[1] == {"siren-4": "not sent"}
+    finishers = [site.spawn("run", "--finish", "--data", each.data, "--timeout", PATIENCE_S) for each in site.consoles]
+    assert [each.wait() for each in finishers] == [0, 0]
+    assert site.moves() == [["sound"], ["sound"], ["close"], ["close"]]
+
+
+def test_a_console_that_has_missed_the_call_off_finishes_nothing(site):
+    base, truck = site.consoles
+    truck.log(send_head(base, 7, [["zone:canyon", "siren", "sound", 0]])["index"])
+    others = [node for node in site.nodes if node is not truck]
+    truck.kill()
+    eventually(lambda: base.call("POST", "/v1/runs/call-off", id=7).status == 200)
+    await_run(base, "called off")
+    site.swap(others, [truck])
+    assert truck.call("POST", "/v1/runs/finish", id=7, timeout_s=0).refusal == (504, "timed_out")
+    [step] = truck.call("GET", "/v1/commands").lines
+    assert step["if_quiet_since"] == 1
+    for node in others:
+        node.start()
+    eventually(lambda: truck.command(step)["outcome"] in ("failed", "not sent"))
+    assert await_run(truck, "called off") and site.moves()[0] == ["stop"]
+
+
+def test_a_step_whose_first_try_comes_after_another_console_has_sent_it_is_not_carried_out_again(site):
+    base, truck = site.consoles
+    truck.log(send_head(base, 7, [["zone:canyon", "siren", "sound", 0]])["index"])
+    others = [node for node in site.nodes if node is not base]
+    site.swap(others, [])
+    late = base.send("siren sound: run 7 step 1", targets="zone:canyon", subject="run", wait="queued",
+                     retry_key=uuid.uuid4())
+    site.swap([base], others)
+    eventually(lambda: truck.call("POST", "/v1/runs/finish", id=7).status == 200)
+    await_run(truck, "done")
+    base.start()
+    eventually(lambda: base.command(late)["outcome"] == "overtaken")
+    assert table_of(await_run(base, "done")) == [{"siren-3": "done"}] and site.moves()[0] == ["sound"]
+
+
+def test_a_bad_plan_is_refused_whole_with_its_line_and_cause(site, cli):
+    base = site.consoles[0]
+    faults = {"zone:nowhere,sound,": "no such zone", "canyon,sound,": "write zone:canyon", "gate-5,sound,": "topic",
+              "zone:town,clsoe,": "is no action", "zone:town,close,soon": "whole number",
+              "zone:town,close now,": "follows the action", "siren-3,stop,60": "siren-3 is in step 1 already",
+              "zone:town,close *=5,": "is no action", "gate-5,gate-6,close,": "whole number"}
+    site.plans.write_text(PLANS + "".join(f"bad-{number},zone:canyon,sound,\nbad-{number},{line}\n"
+                                          for number, line in enumerate(faults)))
+    for number, cause in enumerate(faults.values()):
+        refusal = cli("run", f"bad-{number}", "--data", base.data, code=2).stderr
+        assert f"plans.csv, line {9 + 2 * number}: " in refusal and cause in refusal
+    assert "CANNOT RUN" in cli("run", "--data", base.data, code=2).stdout
+    cli("run", "slow", "--preview", "--data", base.data)
+
+    shown = base.call("GET", "/v1/plans").lines[0]["checksum"]
+    site.plans.write_text(PLANS.replace("zone:town", "gate-5"))
+    assert "has changed" in base.call("POST", "/v1/runs", plan="evacuate-east", expect=shown).json["message"]
+    site.plans.write_text(PLANS.replace("start_s", "delay"))
+    assert "start_s" in cli("run", "slow", "--data", base.data, code=2).stderr
+    site.plans.unlink()
+    site.plans.mkdir()
+    assert base.call("GET", "/v1/plans").refusal == (400, "invalid")
+    assert site.units[0].call("GET", "/v1/runs").refusal == (409, "not_a_console")
+    assert base.call("GET", "/v1/commands").lines == []
+
+
+def test_the_python_client_runs_and_calls_off(site, client):  # noqa: F811
+    console = client.Node(site.consoles[0].data)
+    assert [plan["name"] for plan in console.plans()] == ["evacuate-east", "slow"]
+    run = console.run("slow")
+    assert console.finish(run["id"])["state"] == console.run("slow", run_id=run["id"])["state"] == "running"
+    console.call_off(run["id"])
+    eventually(lambda: [each["state"] for each in console.runs(plan="slow")] == ["called off"])
+
+
+def test_a_phone_previews_runs_and_calls_off(site, browser):
+    open_board(browser, site.consoles[0])
+    press(browser, "#plan-buttons [value=evacuate-east]")
+    await_text(browser, "#question", "close zone:town after 12 s: 2 units")
+    assert site.consoles[0].call("GET", "/v1/commands").lines == []
+    press(browser, "#yes")
+    await_text(browser, "#runs h2", "done")
+    assert "gate-6 · done by" in text_of(browser, "#runs") and not is_wider_than_phone(browser)
+    press(browser, "#runs [data-means='Call off']")
+    await_text(browser, "#runs h2", "called off")
+    assert site.moves() == [["sound", "stop"], ["sound", "stop"], ["close"], ["close"]]
