@@ -31,7 +31,7 @@ def test_a_reader_goes_on_from_an_entry_that_no_node_can_refill(lone_console: Li
     assert read_after(rest[0]["hash"]).status == 503
 
 
-@open_bug
+@open_bug  # known issue: reader-stuck
 def test_a_reader_goes_on_from_a_lost_entry_that_shares_its_signature_with_the_next(lone_console: LiveNode) -> None:
     def packed() -> list[dict]:
         with ThreadPoolExecutor(16) as pool:

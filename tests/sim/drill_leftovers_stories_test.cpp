@@ -309,6 +309,7 @@ TEST_P(BesideAStrayConsole, OpenBugAnEventThatItRaisesBeforeItHaltsReachesTheMes
     raise(stray, "raised now");
     ASSERT_TRUE(mesh.run_until([&] { return mesh.status(stray).halted; }, 3min));
     mesh.run_for(2min);
+    // known issue: stray-event
     expect_open_bug([&] { EXPECT_THAT(events_at(console), testing::ElementsAre("raised now")); });
 }
 

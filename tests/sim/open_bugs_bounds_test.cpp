@@ -138,7 +138,7 @@ TEST(OpenBug, AnEmptiedUnitDeliversWhatItHasFetchedWhileTheOrderStands) {
     mesh.run_for(1min);
     ASSERT_EQ(mesh.status(keeper).delivered, 1U);
     ASSERT_EQ(mesh.status(emptied).tip, mesh.status(keeper).tip);
-    expect_open_bug([&] { EXPECT_EQ(mesh.status(emptied).delivered, 1U); });
+    expect_open_bug([&] { EXPECT_EQ(mesh.status(emptied).delivered, 1U); });  // known issue: emptied-waits
 }
 
 double seconds_to_get_a_missed_key() {

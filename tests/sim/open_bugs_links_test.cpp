@@ -13,7 +13,7 @@ void expect_too_dear(Scenario scenario, const std::vector<NodeId>& consoles) {
     add_load(scenario, consoles, 1, 0s, 30s);
     const RunReport report = play_safely(scenario, 40s);
     ASSERT_TRUE(report.cost);
-    expect_open_bug([&] { EXPECT_LE(report.cost, 0.6); });
+    expect_open_bug([&] { EXPECT_LE(report.cost, 0.6); });  // known issue: cost-ip-links
 }
 
 TEST(OpenBug, TheCostHoldsOnALineWhoseConsolesAreLinked) {

@@ -32,7 +32,7 @@ TEST(OpenBug, TheOrderGoesOnWhenFiveVotersBurnAtOnce) {
     warm_up(mesh);
     ASSERT_TRUE(makes_progress(mesh));
     std::ranges::for_each(some_voters(mesh, 5), [&](NodeId id) { mesh.crash(id); });
-    expect_open_bug([&] { EXPECT_TRUE(makes_progress(mesh, 5min)); });
+    expect_open_bug([&] { EXPECT_TRUE(makes_progress(mesh, 5min)); });  // known issue: voters-lost
 }
 
 TEST(OpenBug, SixOfNineVotersGoOnAfterAPowerCut) {
@@ -47,7 +47,7 @@ TEST(OpenBug, SixOfNineVotersGoOnAfterAPowerCut) {
             mesh.boot(id);
         }
     }
-    expect_open_bug([&] { EXPECT_TRUE(makes_progress(mesh, 5min)); });
+    expect_open_bug([&] { EXPECT_TRUE(makes_progress(mesh, 5min)); });  // known issue: voters-lost
 }
 
 // In seconds, from the power's return until a relay has caught up.
@@ -87,7 +87,7 @@ TEST(OpenBug, TheOrderResumesIfTheRelaysCardsLoseAllOfAShortBoot) {
         std::ranges::for_each(nodes(2, 10), [&](NodeId relay) { mesh.act(kind, relay); });
         std::ranges::for_each(mesh.nodes(), [&](NodeId id) { mesh.boot(id); });
     }
-    expect_open_bug([&] { EXPECT_TRUE(makes_progress(mesh, 5min)); });
+    expect_open_bug([&] { EXPECT_TRUE(makes_progress(mesh, 5min)); });  // known issue: short-boot-lost
 }
 
 TEST(OpenBug, AMeshOfSixBeginsThoughOneUnitIsDeadOnArrival) {
@@ -95,7 +95,7 @@ TEST(OpenBug, AMeshOfSixBeginsThoughOneUnitIsDeadOnArrival) {
     add_fault(scenario, FaultKind::crash, {node(6)}, -scenario.warmup);
     Mesh mesh{scenario};
     warm_up(mesh);
-    expect_open_bug([&] { EXPECT_TRUE(makes_progress(mesh, 5min)); });
+    expect_open_bug([&] { EXPECT_TRUE(makes_progress(mesh, 5min)); });  // known issue: founder-missing
 }
 
 SEEDED_STORY(OpenBug, AConsoleThatCrashesDelaysNobodyElse) {

@@ -22,7 +22,7 @@ TEST(OpenBug, TheCostHoldsWhileManyUnitsEnrol) {
     mesh.run_for(35s);
     const auto entries = static_cast<double>(mesh.status(node(1)).delivered - before);
     ASSERT_GT(entries, 0);
-    expect_open_bug([&] { EXPECT_LE(frames / entries / units, 0.6); });
+    expect_open_bug([&] { EXPECT_LE(frames / entries / units, 0.6); });  // known issue: cost-enrolment
 }
 
 }  // namespace

@@ -12,7 +12,7 @@ TEST(OpenBug, ARelayThatIsCutOffSaysSoWithinTenSeconds) {
     ASSERT_TRUE(makes_progress(mesh));
     mesh.cut(FaultKind::partition, {node(24), node(25)});
     mesh.run_for(10s);
-    expect_open_bug([&] { EXPECT_TRUE(mesh.status(node(25)).pause); });
+    expect_open_bug([&] { EXPECT_TRUE(mesh.status(node(25)).pause); });  // known issue: cut-off-late
 }
 
 TEST(OpenBug, AWatchedTableShowsADeadUnitWithinHalfAMinute) {
@@ -30,7 +30,7 @@ TEST(OpenBug, AWatchedTableShowsADeadUnitWithinHalfAMinute) {
     };
     ASSERT_TRUE(watch_until(true, 10min));
     mesh.crash(node(25));
-    expect_open_bug([&] { EXPECT_TRUE(watch_until(false, 30s)); });
+    expect_open_bug([&] { EXPECT_TRUE(watch_until(false, 30s)); });  // known issue: dead-unit-late
     EXPECT_TRUE(watch_until(false, 10min));
 }
 
@@ -50,6 +50,7 @@ TEST(OpenBug, ACloseAtAMachineWhoseClockHasJustStoodHoldsAgainstAnOlderOpen) {
     close.has_unknown_wait = true;
     const Mesh::Label label = mesh.submit(node(1), close);
     mesh.run_for(30s);
+    // known issue: paused-clock-order
     expect_open_bug([&] {
         EXPECT_TRUE(moves_of(mesh, node(12)).back() == "close" ||
                     !answer_to(mesh, label).superseded_by.empty());
@@ -70,7 +71,7 @@ TEST(OpenBug, ACommandsAgeCountsAPauseFromBeforeItsConsoleFirstHeardTheMesh) {
     mesh.hold_clock(node(2), 60s);
     mesh.act(ActionKind::resume, node(2));
     mesh.heal();
-    expect_open_bug([&] { EXPECT_NO_THROW(mesh.run_for(30s)); });
+    expect_open_bug([&] { EXPECT_NO_THROW(mesh.run_for(30s)); });  // known issue: paused-clock-age
 }
 
 }  // namespace

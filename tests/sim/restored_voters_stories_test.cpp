@@ -82,13 +82,13 @@ TEST_F(RestoredVoters, OpenBugRelaysRejoinAViewOfTheSameNumber) {
     resume_in(lost_view);
     ASSERT_EQ(mesh.status(console).view, lost_view);
     switch_on(others);
-    expect_open_bug([&] { EXPECT_TRUE(makes_progress(mesh, 4min)); });
+    expect_open_bug([&] { EXPECT_TRUE(makes_progress(mesh, 4min)); });  // known issue: restored-cards
 }
 
 TEST_F(RestoredVoters, OpenBugTheMeshResumesThoughTheyAreOnWhenItStarts) {
     hold_drill(1);
     switch_on(mesh.nodes());
-    expect_open_bug([&] { EXPECT_TRUE(makes_progress(mesh, 4min)); });
+    expect_open_bug([&] { EXPECT_TRUE(makes_progress(mesh, 4min)); });  // known issue: restored-cards
 }
 
 }  // namespace

@@ -82,6 +82,7 @@ bool two_seats_of_four_pass_within_two_minutes(std::uint64_t seed) {
 // The old units can keep their seats view after view. About one mesh in 50 shows it, and any change on the
 // air makes that another one.
 TEST(OpenBug, TwoSeatsOfFourAlwaysPassWithinTwoMinutes) {
+    // known issue: two-swaps
     expect_open_bug([] {
         for (std::uint64_t seed = 1; seed <= 600; ++seed) {
             ASSERT_TRUE(two_seats_of_four_pass_within_two_minutes(seed)) << seed;
@@ -179,7 +180,7 @@ TEST_P(SeatOfTwo, OpenBugTheSeatPassesToAReplacement) {
     warm_up(mesh);
     replace(0);
     mesh.run_for(300s);
-    expect_open_bug([&] { EXPECT_TRUE(mesh.status(spare_node(0)).voter); });
+    expect_open_bug([&] { EXPECT_TRUE(mesh.status(spare_node(0)).voter); });  // known issue: swap-in-two
 }
 
 INSTANTIATE_TEST_SUITE_P(Yards, SeatOfTwo, testing::Values(Swaps{{2, 1}, 1}));

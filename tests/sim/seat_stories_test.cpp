@@ -79,7 +79,7 @@ TEST(OpenBug, NobodyWaitsForARetiredUnitThatStillHadItsSeatAtAPowerCut) {
     ASSERT_TRUE(yard.office.hand_to(node(1)));
     yard.mesh.run_for(5s);
     restart(yard.mesh, nodes(1, 5));
-    expect_open_bug([&] { EXPECT_TRUE(accepts(yard.mesh, 3min)); });
+    expect_open_bug([&] { EXPECT_TRUE(accepts(yard.mesh, 3min)); });  // known issue: retired-voter
 }
 
 // The model: the barred lose their seats, and so do as few of the dead as leave the living a majority.
@@ -196,7 +196,7 @@ TEST(SeatStory, OpenBugTheKeyChangesAtOnceThoughTheLastVoterHasJustHadATwin) {
     office.sign({.revoked = nodes(2, 3)});
     ASSERT_TRUE(office.hand_to(node(1)));
     const auto has_new_key = [&] { return office.has_taken_effect(node(1)); };
-    expect_open_bug([&] { EXPECT_TRUE(mesh.run_until(has_new_key, 90s)); });
+    expect_open_bug([&] { EXPECT_TRUE(mesh.run_until(has_new_key, 90s)); });  // known issue: slow-revoke
     EXPECT_TRUE(mesh.run_until(has_new_key, 4min));
 }
 
@@ -372,7 +372,7 @@ TEST(SeatStory, DeadVotersShowIn80SecondsWheneverTheyDie) {
 
 TEST(OpenBug, ADeadVoterShowsInAMinuteWhileNoConsoleIsAdmitted) {
     const double longest = time_for_a_death_to_show();
-    expect_open_bug([&] { EXPECT_LE(longest, 60); });
+    expect_open_bug([&] { EXPECT_LE(longest, 60); });  // known issue: dead-voter-late
 }
 
 TEST(SeatStory, YetAFieldWithNoConsoleKeepsItsVotersAndTheIdleBound) {

@@ -294,7 +294,7 @@ TEST(StatusStory, ARelayThatLosesManyNeighboursSaysSoWithinAMinute) {
 
 DRAWN_STORY(StatusStory, RelaysThatAreCutOffTogetherSaySoWithinAMinute) {
     const std::optional<PauseReport> pause = pause_a_minute_after_a_cut(nodes(14, 16));
-    expect_open_bug([&] { EXPECT_TRUE(pause.has_value()); });
+    expect_open_bug([&] { EXPECT_TRUE(pause.has_value()); });  // known issue: cut-off-late
 }
 
 }  // namespace

@@ -194,6 +194,7 @@ TEST_F(SwapStory, OpenBugAConsoleSignsForCommandsThatAnEarlierReleaseSent) {
     mesh.boot(console);
     mesh.run_for(30s);
     revoke_and_swap();
+    // known issue: swap-lacks-proof
     expect_open_bug([&] { EXPECT_THAT(binding(gate), ElementsAre(close)); });
 }
 
@@ -205,6 +206,7 @@ TEST_F(SwapStory, OpenBugARetiredIdsNewGateNeedsNoWordFromItsSender) {
     carry_records();
     swap();
     mesh.run_for(60s);
+    // known issue: swap-lacks-proof
     expect_open_bug([&] { EXPECT_THAT(binding(gate), ElementsAre(close)); });
 }
 
@@ -213,6 +215,7 @@ TEST_F(SwapStory, OpenBugAConsoleThatHasSignedOffStillSigns) {
     mesh.call(console, [](Node& sender, Instant now) { sender.sign_off(now); });
     mesh.run_for(60s);
     revoke_and_swap();
+    // known issue: swap-lacks-proof
     expect_open_bug([&] { EXPECT_THAT(binding(gate), ElementsAre(close)); });
 }
 

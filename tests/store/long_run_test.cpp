@@ -226,6 +226,7 @@ TEST_F(LongRun, OpenBugABadBitInARecordMakesAStartCopyALongLog) {
     Store store = open(folder);
     ASSERT_TRUE(store.recover().damaged);
     store.write({});
+    // known issue: damaged-records
     expect_open_bug([&] { EXPECT_FALSE(fs::exists(folder / "damaged-node.db")); });
 }
 

@@ -82,7 +82,7 @@ TEST_F(OrderBallots, AForcedEndKeepsAPlanThatMayBeStableElsewhere) {
         mesh[voter].deaf = false;
     }
     mesh.run_for(10s);
-    expect_open_bug([&] { EXPECT_TRUE(mesh.status(1).sources.empty()); });
+    expect_open_bug([&] { EXPECT_TRUE(mesh.status(1).sources.empty()); });  // known issue: power-cut
     mesh.run_for(70s);  // the voters wait a minute for a console, and again before they announce the end
     EXPECT_GE(mesh.status(1).view, mesh.status(0).view);
     EXPECT_TRUE(mesh.status(1).sources.empty());

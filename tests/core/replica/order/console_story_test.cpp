@@ -121,7 +121,7 @@ TEST(OrderPatience, APatientLeaderDropsTheConsoleThatTheOthersFrozeFor) {
         EXPECT_EQ(mesh.status(0).view, view + 1) << seed;
     }
     EXPECT_GE(quick, 3);
-    expect_open_bug([&] { EXPECT_EQ(quick, 20); });
+    expect_open_bug([&] { EXPECT_EQ(quick, 20); });  // known issue: console-lost
 }
 
 TEST_F(OrderConsoles, AForcedEndDropsASourceEvenIfItsAccusersDisagree) {

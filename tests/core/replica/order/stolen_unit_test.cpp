@@ -53,7 +53,7 @@ TEST_F(OrderWithAStolenRelay, OpenBugTheThiefCannotSplitTheLog) {
     } catch (const Violation&) {
         is_split = true;
     }
-    expect_open_bug([&] { EXPECT_FALSE(is_split); });
+    expect_open_bug([&] { EXPECT_FALSE(is_split); });  // known issue: stolen-unit
 }
 
 TEST(LogWithAStolenRelay, TheThiefCannotStopANodeWithAFalseHash) {

@@ -23,7 +23,7 @@ TEST(FirstTry, OpenBugAppliesThoughAForgerHasCopiedItsTagToAnotherName) {
     LogRig node;
     verdict_on_first_try(node, NodeId{8}, true);
     const Verdict verdict = verdict_on_first_try(node, NodeId{7}, true);
-    expect_open_bug([&] { EXPECT_EQ(verdict, Verdict::applies); });
+    expect_open_bug([&] { EXPECT_EQ(verdict, Verdict::applies); });  // known issue: stolen-unit
 }
 
 TEST(FirstTry, OpenBugAppliesThoughItsConsoleAndItsTargetBothLackTheLogsStart) {
@@ -33,7 +33,7 @@ TEST(FirstTry, OpenBugAppliesThoughItsConsoleAndItsTargetBothLackTheLogsStart) {
     node.log->jump_to(mesh.log->tip());
     node.log->start_at_present();
     const Verdict verdict = verdict_on_first_try(node, NodeId{7}, false);
-    expect_open_bug([&] { EXPECT_EQ(verdict, Verdict::applies); });
+    expect_open_bug([&] { EXPECT_EQ(verdict, Verdict::applies); });  // known issue: late-start-unknown
 }
 
 }  // namespace

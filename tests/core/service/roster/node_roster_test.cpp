@@ -264,6 +264,7 @@ TEST_F(RosterAtNode, OpenBugAListOfAnEarlierReleaseIsFoundByAZoneWhoseNameHadNoR
     node.sync();
     EntrySearch search{{.zone = "south"}, 1, 1, 9};
     ASSERT_EQ(search.advance(*node.log, *roster), EntrySearch::Progress::finished);
+    // known issue: log-to-zone
     expect_open_bug([&] { EXPECT_THAT(search.found(), testing::ElementsAre(1)); });
 }
 
