@@ -12,7 +12,8 @@ constexpr std::size_t rider_head_bytes_max = 10;
 constexpr unsigned stray_delay_steps = 4;
 constexpr unsigned stranded_delay_steps = 2;
 // Repair can press for a long time, and leases would run out. A claimant's hello never waits: its slots are
-// few, and nothing reaches it until its claim is heard.
+// few, and nothing reaches it until its claim is heard. A mere rider does, or a census would leave it no slot
+// in which to ask for what it lacks.
 constexpr int hello_patience = 4;
 constexpr double calling_chance = 0.6;  // for a lifeline, in a slot that others may call in too
 constexpr int hails_max = 24;
@@ -61,7 +62,7 @@ std::optional<Bid> HelloSender::offer(const Turn& turn) {
     }
     if (turn.is_own() && (is_due || riders_.wants_own_slot(turn.now))) {
         return Bid{priority::hello, [this, &turn] { return write(turn, 0); },
-                   neighbours_.is_swamped() ? 0 : hello_patience};
+                   neighbours_.is_swamped() && is_due ? 0 : hello_patience};
     }
     return std::nullopt;
 }

@@ -60,6 +60,18 @@ TEST_F(IdleSlotsTest, AListThatIsStillFillingShowsNoSlotToBeIdle) {
     EXPECT_EQ(ever_taken(), 0U);
 }
 
+TEST_F(IdleSlotsTest, TakesNothingForANeighbourUnderAClaim) {
+    Hello hello{.claims_heard = 1};
+    const NeighbourIndex index = hear_hello_from(neighbours, laggard, hello);
+    idle_slots.hear_report(now, index, far_behind);
+    EXPECT_FALSE(idle_slots.has_laggard(now));
+    EXPECT_EQ(ever_taken(), 0U);
+
+    hello.claims_heard = 0;
+    idle_slots.hear_report(now, hear_hello_from(neighbours, laggard, hello), far_behind);
+    EXPECT_NE(ever_taken(), 0U);
+}
+
 TEST_F(IdleSlotsTest, LeavesTheSlotsThatFeedANeighbourWhoIsFarWorseOff) {
     add(laggard, {}, 12);
     add(other, {strong_link(stranger, {.slots = 0xF0})}, far_behind);
