@@ -30,7 +30,7 @@ class Suite:
 
 # Each list of rules, the folder that its files are in, and the tests that must notice unless a rule names others.
 RULE_LISTS = (
-    ("ordering_rules.toml", "src/core/replica/order", Suite("core_tests", "Order*:Vote*")),
+    ("ordering_rules.toml", "src/core/replica", Suite("core_tests", "Order*:Vote*")),
     ("node_rules.toml", "src/core", Suite("sim_tests", "*")),
     ("command_rules.toml", "src/core", Suite("core_tests", "*")),
     ("proof_rules.toml", "src/core", Suite("core_tests", "Proofs.*")),

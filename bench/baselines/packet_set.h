@@ -5,7 +5,7 @@
 
 #include "baselines/trickle.h"
 #include "core/base/bits.h"
-#include "core/replica/order/order_feed.h"
+#include "core/replica/order_feed.h"
 
 namespace emberline::baseline {
 

@@ -7,11 +7,11 @@
 #include "bundle/bundle.h"
 #include "cli/frame/command.h"
 #include "core/base/require.h"
+#include "core/entry/command_body.h"
+#include "core/entry/try_tag.h"
 #include "core/node.h"
 #include "core/replica/log/recovery.h"
-#include "core/service/command/command_body.h"
 #include "core/service/command/judged_log.h"
-#include "core/service/command/try_tag.h"
 #include "daemon/logbook/logbook.h"
 #include "store/store.h"
 

@@ -11,7 +11,7 @@
 #include "bundle/secrets.h"
 #include "core/base/names.h"
 #include "core/base/require.h"
-#include "core/service/proof/crypto.h"
+#include "core/port/crypto.h"
 
 namespace emberline {
 namespace {

@@ -12,8 +12,8 @@
 #include "bundle/secrets.h"
 #include "core/base/names.h"
 #include "core/base/require.h"
-#include "core/service/admin/admin_record.h"
-#include "core/service/proof/crypto.h"
+#include "core/entry/admin_record.h"
+#include "core/port/crypto.h"
 #include "store/store.h"
 
 namespace emberline {

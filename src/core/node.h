@@ -13,7 +13,7 @@
 #include "core/service/event/event.h"
 #include "core/service/read/delivery.h"
 #include "core/service/roster/roster_log.h"
-#include "core/status.h"
+#include "core/status/status.h"
 #include "core/time/unbroken_time.h"
 #include "core/transport/transport.h"
 

@@ -9,16 +9,16 @@
 #include "core/service/admin/revocation.h"
 #include "core/service/census/unit_watch.h"
 #include "core/service/console/console.h"
-#include "core/service/console/open_at_sign_off.h"
+#include "core/service/console/late_signer.h"
 #include "core/service/event/event_trial.h"
-#include "core/service/proof/late_signer.h"
 #include "core/service/read/incidents.h"
 #include "core/service/read/judge.h"
 #include "core/service/read/shared_past.h"
 #include "core/service/receipt/receipts.h"
 #include "core/service/roster/installation.h"
 #include "core/service/roster/node_roster.h"
-#include "core/status_words.h"
+#include "core/status/open_at_sign_off.h"
+#include "core/status/status_words.h"
 
 namespace emberline {
 

@@ -7,7 +7,7 @@
 
 #include "core/base/require.h"
 #include "core/base/short_text.h"
-#include "core/service/admin/label_codec.h"
+#include "core/entry/label_codec.h"
 #include "field/look_alikes.h"
 #include "table/text.h"
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <boost/endian/conversion.hpp>
 
-#include "core/service/proof/crypto.h"
+#include "core/port/crypto.h"
 
 namespace emberline {
 namespace {

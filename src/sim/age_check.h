@@ -2,9 +2,9 @@
 
 #include <map>
 
-#include "core/service/command/entry.h"
+#include "core/clock/pace.h"
+#include "core/entry/entry.h"
 #include "core/service/console/command.h"
-#include "core/time/pace.h"
 #include "sim/saved_copies.h"
 
 namespace emberline {

@@ -3,8 +3,8 @@
 #include <map>
 #include <set>
 
+#include "core/entry/entry.h"
 #include "core/port/mesh_keys.h"
-#include "core/service/command/entry.h"
 #include "sim/age_check.h"
 #include "sim/saved_copies.h"
 #include "sim/span_check.h"

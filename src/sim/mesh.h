@@ -4,7 +4,7 @@
 
 #include <string>
 
-#include "core/service/command/try_tag.h"
+#include "core/entry/try_tag.h"
 #include "sim/simulation.h"
 
 namespace emberline {

@@ -2,7 +2,7 @@
 
 #include "core/node.h"
 #include "core/replica/log/recovery.h"
-#include "core/replica/order/records.h"
+#include "core/replica/view/records.h"
 
 namespace emberline {
 

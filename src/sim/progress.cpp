@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "core/replica/order/order_status.h"
+#include "core/replica/order_status.h"
 
 namespace emberline {
 namespace {

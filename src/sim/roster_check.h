@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "core/service/admin/admin_record.h"
+#include "core/entry/admin_record.h"
 #include "sim/mesh.h"
 
 namespace emberline {

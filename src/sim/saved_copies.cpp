@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "core/replica/order/codec.h"
-#include "core/service/admin/admin_record.h"
-#include "core/service/command/command_body.h"
-#include "core/service/command/command_pack.h"
+#include "core/entry/admin_record.h"
+#include "core/entry/command_body.h"
+#include "core/entry/command_pack.h"
+#include "core/replica/view/codec.h"
 
 namespace emberline {
 namespace {

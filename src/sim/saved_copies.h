@@ -6,7 +6,7 @@
 #include "core/base/dictionary.h"
 #include "core/port/disk.h"
 #include "core/replica/log/stored_entry.h"
-#include "core/replica/order/watermarks.h"
+#include "core/replica/watermarks.h"
 #include "record/recorder.h"
 
 namespace emberline {

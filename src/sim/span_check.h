@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "core/service/command/entry.h"
+#include "core/entry/entry.h"
 #include "radio/medium.h"
 
 namespace emberline {

@@ -6,7 +6,7 @@
 
 #include "cli/frame/wording.h"
 #include "core/base/short_text.h"
-#include "core/service/command/address.h"
+#include "core/entry/address.h"
 #include "core/service/command/topics.h"
 #include "daemon/words/instruction.h"
 #include "table/text.h"

@@ -4,7 +4,7 @@
 
 #include "bundle/secrets.h"
 #include "cli/frame/wording.h"
-#include "core/service/admin/open_change.h"
+#include "core/service/roster/open_change.h"
 #include "field/provision.h"
 #include "field/unfinished_note.h"
 #include "table/text.h"

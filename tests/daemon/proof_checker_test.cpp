@@ -4,7 +4,7 @@
 
 #include <boost/asio/executor_work_guard.hpp>
 
-#include "core/service/proof/crypto.h"
+#include "core/port/crypto.h"
 
 namespace emberline {
 namespace {

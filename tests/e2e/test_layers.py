@@ -1,28 +1,30 @@
 """The folders of the core depend on each other only as docs/maintainers/architecture.md says."""
 
 import re
+from pathlib import PurePosixPath
 
-import pytest
-
-TRANSPORT = ["transport/mac", "transport/plan", "transport/live", "transport/collect", "transport/sync",
-             "transport/send"]
-MUST_NOT_INCLUDE = {
-    "link/**/*": ["transport", "service", "health"],
-    "replica/**/*": ["service"],
-    "transport/*": TRANSPORT,
-    **{f"{folder}/**/*": TRANSPORT[place + 1:] for place, folder in enumerate(TRANSPORT[:-1])},
-}
+PAGE = "docs/maintainers/architecture.md"
 
 
-@pytest.mark.parametrize("files", MUST_NOT_INCLUDE)
-def test_no_folder_includes_one_that_builds_on_it(repository, files):
-    includes = [(path.name, header) for path in (repository / "src/core").glob(files) if path.is_file()
-                for header in re.findall(r'#include "core/(.*)"', path.read_text())]
-    barred = tuple(f"{folder}/" for folder in MUST_NOT_INCLUDE[files])
-    assert includes and [(name, header) for name, header in includes if header.startswith(barred)] == []
+def folder_of(path):
+    """A `migrate` folder is a part of the folder whose old formats it reads."""
+    folder = PurePosixPath(path).parent
+    return str(folder.parent if folder.name == "migrate" else folder)
+
+
+def test_no_folder_includes_one_that_the_page_lists_after_it(repository):
+    table = (repository / PAGE).read_text().split("| folder of `core` | job |\n")[1].split("\n\n")[0]
+    order = [folder for row in table.splitlines() for folder in re.findall(r"`(.*?)`", row.split("|")[1])] + ["."]
+    core = repository / "src/core"
+    files = [path.relative_to(core) for path in core.rglob("*") if path.suffix in (".h", ".cpp")]
+    assert sorted(order) == sorted({folder_of(file) for file in files})
+    includes = [(str(file), header) for file in files
+                for header in re.findall(r'#include "core/(.*)"', (core / file).read_text())]
+    assert includes
+    assert [pair for pair in includes if order.index(folder_of(pair[0])) < order.index(folder_of(pair[1]))] == []
 
 
 def test_each_step_of_a_command_is_in_the_file_that_the_page_names(repository):
-    page = (repository / "docs/maintainers/architecture.md").read_text()
+    page = (repository / PAGE).read_text()
     steps = re.findall(r"`([\w:]+)` \(`([\w/.]+)`\)", page)
     assert steps and [step for step in steps if step[0] not in (repository / "src" / step[1]).read_text()] == []

@@ -144,9 +144,9 @@ def test_the_act_service_runs_the_manuals_first_actuator(unpack, lone_console, t
 def test_an_integrator_links_the_installed_libraries(unpack, emberline, cli, repository, tmp_path):
     root = unpack("libemberline-dev")
     assert not (root / "usr/include/emberline/core/node_parts.h").exists()
-    # The example again, as a shared object, by a vendor who has a core/status.h too.
-    (tmp_path / "core").mkdir()
-    (tmp_path / "core/status.h").write_text("#error this is the vendor's own\n")
+    # The example again, as a shared object, by a vendor who has a core/base/types.h too.
+    (tmp_path / "core/base").mkdir(parents=True)
+    (tmp_path / "core/base/types.h").write_text("#error this is the vendor's own\n")
     (tmp_path / "old_program.cpp").write_text("#include <core/node.h>\n")
     (tmp_path / "CMakeLists.txt").write_text(f"""
         cmake_minimum_required(VERSION 3.25)

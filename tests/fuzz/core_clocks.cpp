@@ -3,8 +3,8 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "core/base/require.h"
+#include "core/clock/clock_ledger.h"
 #include "core/time/clock_handshake.h"
-#include "core/time/clock_ledger.h"
 #include "core/time/folder_age.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {

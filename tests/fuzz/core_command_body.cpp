@@ -1,6 +1,6 @@
 // Any body opens as an entry. If a console could have sent that, it seals to a body that opens the same.
 #include "core/base/require.h"
-#include "core/service/command/command_body.h"
+#include "core/entry/command_body.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
     using namespace emberline;

@@ -1,8 +1,8 @@
 // Any bytes, as a compressed payload, unpack to a payload or to nothing. As a payload they survive being
 // compressed. As samples or as a dictionary they give one that works, or an InputError.
 #include "core/base/require.h"
-#include "core/service/command/command_body.h"
-#include "core/service/command/compression.h"
+#include "core/entry/command_body.h"
+#include "core/entry/compression.h"
 
 namespace {
 

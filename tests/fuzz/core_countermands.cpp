@@ -1,7 +1,7 @@
 // Any list or lone countermand is refused, or reads as what it was written from.
 #include "core/base/require.h"
-#include "core/migrate/former_verdicts.h"
-#include "core/service/admin/admin_record.h"
+#include "core/entry/admin_record.h"
+#include "core/service/command/migrate/former_verdicts.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
     using namespace emberline;

@@ -2,9 +2,9 @@
 // takes them.
 #include "core/base/bits.h"
 #include "core/base/require.h"
-#include "core/service/admin/admin_record.h"
+#include "core/entry/admin_record.h"
+#include "core/port/crypto.h"
 #include "core/service/proof/authority.h"
-#include "core/service/proof/crypto.h"
 #include "core/service/roster/roster_log.h"
 
 namespace emberline {

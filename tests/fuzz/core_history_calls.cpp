@@ -1,8 +1,8 @@
 // Any bytes as a history call or a letter, and as the record in one whose tag is right.
 #include "core/base/require.h"
+#include "core/entry/admin_record.h"
 #include "core/link/history_caller.h"
-#include "core/service/admin/admin_record.h"
-#include "core/service/proof/crypto.h"
+#include "core/port/crypto.h"
 
 namespace emberline {
 namespace {

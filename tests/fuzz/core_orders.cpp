@@ -1,9 +1,9 @@
 // Any bytes, as an order, a notice, a saved record or an answer with wraps, give a node no order and no key.
 // With the authority's signature put on them, they are still used or refused.
 #include "core/base/require.h"
+#include "core/port/crypto.h"
 #include "core/service/admin/key_store.h"
 #include "core/service/proof/authority.h"
-#include "core/service/proof/crypto.h"
 #include "core/service/proof/late_signature.h"
 #include "core/service/roster/node_roster.h"
 #include "core/support/log_rig.h"

@@ -2,9 +2,9 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "core/base/require.h"
-#include "core/migrate/former_record.h"
-#include "core/service/admin/admin_record.h"
-#include "core/service/command/command_pack.h"
+#include "core/entry/admin_record.h"
+#include "core/entry/command_pack.h"
+#include "core/service/console/migrate/former_record.h"
 #include "core/service/proof/authority.h"
 #include "core/service/proof/verifier.h"
 #include "core/service/read/entry_search.h"

@@ -1,7 +1,7 @@
 // A mesh has lost its quorum, and the authority orders it to go on.
 #include <fmt/core.h>
 
-#include "core/replica/order/order_status.h"
+#include "core/replica/order_status.h"
 #include "scenario/provisioning.h"
 #include "sim/simulated_register.h"
 #include "sim/stories.h"

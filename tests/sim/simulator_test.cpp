@@ -1,6 +1,6 @@
 // The simulator's own parts: a search is worth only as much as its checks.
 #include "core/base/require.h"
-#include "core/replica/order/records.h"
+#include "core/replica/view/records.h"
 #include "sim/stories.h"
 #include "sim/swarm/swarm.h"
 #include "sim/swarm/voter_budget.h"

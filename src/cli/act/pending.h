@@ -2,8 +2,8 @@
 #pragma once
 
 #include "cli/act/topic.h"
+#include "core/clock/freshness.h"
 #include "core/service/console/command.h"
-#include "core/time/freshness.h"
 
 namespace emberline::act {
 

@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "core/service/command/entry.h"
+#include "core/entry/entry.h"
 
 namespace emberline::act {
 

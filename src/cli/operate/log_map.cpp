@@ -5,7 +5,7 @@
 
 #include "core/base/names.h"
 #include "core/base/require.h"
-#include "core/service/command/address.h"
+#include "core/entry/address.h"
 #include "table/text.h"
 
 namespace emberline {

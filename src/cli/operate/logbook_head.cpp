@@ -8,10 +8,10 @@
 #include "cli/operate/log_source.h"
 #include "cli/operate/stopped_node.h"
 #include "core/base/names.h"
-#include "core/service/admin/open_change.h"
 #include "core/service/console/command_book.h"
 #include "core/service/event/saved_events.h"
 #include "core/service/read/transfer.h"
+#include "core/service/roster/open_change.h"
 #include "daemon/host/owed_reports.h"
 #include "daemon/logbook/notebook.h"
 

@@ -7,7 +7,7 @@
 
 #include "cli/operate/log_writer.h"
 #include "core/base/names.h"
-#include "core/service/admin/admin_record.h"
+#include "core/entry/admin_record.h"
 #include "daemon/api/command_outcome.h"
 #include "table/text.h"
 

@@ -4,8 +4,8 @@
 
 #include "cli/operate/line_reader.h"
 #include "cli/timeline/row.h"
+#include "core/entry/try_tag.h"
 #include "core/port/former_roster.h"
-#include "core/service/command/try_tag.h"
 #include "daemon/api/log_line.h"
 
 namespace emberline {

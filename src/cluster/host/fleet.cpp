@@ -7,7 +7,7 @@
 
 #include "airlink/link/medium_key.h"
 #include "core/base/require.h"
-#include "core/service/proof/crypto.h"
+#include "core/port/crypto.h"
 #include "scenario/provisioning.h"
 #include "scenario/rezoning.h"
 

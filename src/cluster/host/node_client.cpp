@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "core/service/admin/admin_record.h"
+#include "core/entry/admin_record.h"
 #include "core/service/read/cursor.h"
 #include "daemon/api/log_line.h"
 #include "daemon/http/url.h"

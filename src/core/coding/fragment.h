@@ -2,7 +2,7 @@
 #pragma once
 
 #include "core/coding/decoder.h"
-#include "core/replica/order/message.h"
+#include "core/replica/message.h"
 
 namespace emberline {
 

@@ -1,7 +1,7 @@
 #include "core/health/pacemaker.h"
 
 #include "core/base/deadline.h"
-#include "core/replica/order/pulse.h"
+#include "core/replica/view/pulse.h"
 
 namespace emberline {
 

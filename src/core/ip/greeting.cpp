@@ -4,7 +4,7 @@
 
 #include "core/base/formats.h"
 #include "core/base/two_way.h"
-#include "core/service/proof/crypto.h"
+#include "core/port/crypto.h"
 
 namespace emberline::ip {
 

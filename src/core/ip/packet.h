@@ -3,10 +3,10 @@
 
 #include <map>
 
+#include "core/clock/clock_name.h"
+#include "core/entry/target_receipt.h"
 #include "core/port/mesh_keys.h"
 #include "core/replica/gossip_store.h"
-#include "core/service/receipt/target_receipt.h"
-#include "core/time/clock_name.h"
 #include "core/transport/sync/fork_watch.h"
 
 namespace emberline::ip {

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "core/replica/order/order_feed.h"
+#include "core/replica/order_feed.h"
 
 namespace emberline::ip {
 

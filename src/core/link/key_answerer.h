@@ -2,7 +2,7 @@
 
 #include "core/base/random.h"
 #include "core/link/key_feed.h"
-#include "core/replica/order/order_feed.h"
+#include "core/replica/order_feed.h"
 #include "core/wire/key_call.h"
 
 namespace emberline {

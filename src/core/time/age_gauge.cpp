@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "core/replica/order/view.h"
-#include "core/time/clock_name.h"
+#include "core/clock/clock_name.h"
+#include "core/replica/view/view.h"
 
 namespace emberline {
 

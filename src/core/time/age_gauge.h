@@ -1,7 +1,7 @@
 #pragma once
 
-#include "core/service/command/entry.h"
-#include "core/time/pace.h"
+#include "core/clock/pace.h"
+#include "core/entry/entry.h"
 
 namespace emberline {
 

@@ -2,8 +2,8 @@
 
 #include <map>
 
+#include "core/clock/clock_name.h"
 #include "core/replica/gossip_store.h"
-#include "core/time/clock_name.h"
 
 namespace emberline {
 

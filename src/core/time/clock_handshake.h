@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/base/random.h"
-#include "core/time/own_clock.h"
+#include "core/clock/own_clock.h"
 
 namespace emberline {
 

@@ -3,7 +3,7 @@
 #include <deque>
 #include <optional>
 
-#include "core/time/clock_name.h"
+#include "core/clock/clock_name.h"
 
 namespace emberline {
 

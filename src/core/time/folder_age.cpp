@@ -4,7 +4,7 @@
 #include <tuple>
 #include <utility>
 
-#include "core/replica/order/view.h"
+#include "core/replica/view/view.h"
 
 namespace emberline {
 

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "core/service/command/entry.h"
-#include "core/time/clock_name.h"
-#include "core/time/pace.h"
+#include "core/clock/clock_name.h"
+#include "core/clock/pace.h"
+#include "core/entry/entry.h"
 
 namespace emberline {
 

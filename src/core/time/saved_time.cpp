@@ -2,7 +2,7 @@
 
 #include "core/disk/records.h"
 #include "core/replica/order/order.h"
-#include "core/replica/order/view.h"
+#include "core/replica/view/view.h"
 
 namespace emberline {
 

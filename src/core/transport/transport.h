@@ -6,13 +6,13 @@
 #include <string_view>
 
 #include "core/base/random.h"
+#include "core/entry/target_receipt.h"
 #include "core/link/key_feed.h"
 #include "core/port/config.h"
 #include "core/port/radio.h"
 #include "core/replica/gossip_store.h"
 #include "core/replica/log/log_feed.h"
-#include "core/replica/order/order_feed.h"
-#include "core/service/receipt/target_receipt.h"
+#include "core/replica/order_feed.h"
 #include "core/wire/plan_summary.h"
 #include "core/wire/survey.h"
 

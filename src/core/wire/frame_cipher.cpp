@@ -5,8 +5,8 @@
 
 #include "core/base/bits.h"
 #include "core/base/formats.h"
+#include "core/port/crypto.h"
 #include "core/port/radio.h"
-#include "core/service/proof/crypto.h"
 
 namespace emberline {
 

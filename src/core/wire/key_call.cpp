@@ -6,7 +6,7 @@
 
 #include "core/base/bits.h"
 #include "core/base/formats.h"
-#include "core/service/proof/crypto.h"
+#include "core/port/crypto.h"
 #include "core/wire/frame_cipher.h"
 
 namespace emberline {

@@ -1,7 +1,7 @@
 // The source and voter watermarks in one frame. Whatever does not fit waits for its turn.
 #pragma once
 
-#include "core/replica/order/order_feed.h"
+#include "core/replica/order_feed.h"
 #include "core/wire/report.h"
 
 namespace emberline {

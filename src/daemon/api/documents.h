@@ -6,7 +6,7 @@
 #include "core/node.h"
 #include "core/port/config.h"
 #include "core/service/console/command.h"
-#include "core/status.h"
+#include "core/status/status.h"
 
 namespace emberline {
 

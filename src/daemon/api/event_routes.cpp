@@ -6,7 +6,7 @@
 
 #include "core/base/names.h"
 #include "core/base/require.h"
-#include "core/time/pace.h"
+#include "core/clock/pace.h"
 #include "daemon/api/command_goal.h"
 #include "daemon/api/documents.h"
 #include "daemon/api/query_options.h"

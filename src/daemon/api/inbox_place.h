@@ -10,7 +10,7 @@
 #include <map>
 #include <string>
 
-#include "core/service/command/address.h"
+#include "core/entry/address.h"
 #include "core/service/read/cursor.h"
 
 namespace emberline {

@@ -4,8 +4,8 @@
 // once, and judges them alike.
 #pragma once
 
+#include "core/clock/pace.h"
 #include "core/service/console/command.h"
-#include "core/time/pace.h"
 
 namespace emberline {
 

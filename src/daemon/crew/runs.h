@@ -6,7 +6,7 @@
 #include <deque>
 #include <map>
 
-#include "core/service/command/entry.h"
+#include "core/entry/entry.h"
 
 namespace emberline {
 

@@ -4,8 +4,8 @@
 
 #include <map>
 
+#include "core/entry/entry.h"
 #include "core/port/directory.h"
-#include "core/service/command/entry.h"
 
 namespace emberline {
 

@@ -4,9 +4,9 @@
 #include <boost/asio/thread_pool.hpp>
 
 #include "bundle/data_folder.h"
+#include "core/clock/pace.h"
 #include "core/node.h"
 #include "core/service/read/cursor.h"
-#include "core/time/pace.h"
 #include "daemon/host/link_port.h"
 #include "daemon/host/pause_clock.h"
 #include "daemon/host/proof_checker.h"

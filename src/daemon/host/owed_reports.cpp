@@ -1,7 +1,7 @@
 #include "daemon/host/owed_reports.h"
 
-#include "core/migrate/former_record.h"
 #include "core/service/command/topics.h"
+#include "core/service/console/migrate/former_record.h"
 #include "daemon/words/instruction.h"
 
 namespace emberline {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/status.h"
+#include "core/status/status.h"
 #include "modem/radio_port.h"
 
 namespace emberline {

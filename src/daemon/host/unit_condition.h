@@ -4,8 +4,8 @@
 
 #include <set>
 
+#include "core/clock/freshness.h"
 #include "core/service/census/unit_status.h"
-#include "core/time/freshness.h"
 
 namespace emberline {
 

@@ -5,7 +5,7 @@
 #include <boost/asio/post.hpp>
 #include <nlohmann/json.hpp>
 
-#include "core/time/pace.h"
+#include "core/clock/pace.h"
 
 namespace emberline {
 namespace {

@@ -5,8 +5,8 @@
 #include <nlohmann/json.hpp>
 
 #include "core/base/names.h"
-#include "core/service/admin/admin_record.h"
-#include "core/time/pace.h"
+#include "core/clock/pace.h"
+#include "core/entry/admin_record.h"
 #include "daemon/api/log_line.h"
 #include "daemon/logbook/entry_record.h"
 #include "table/text.h"

@@ -7,7 +7,7 @@
 #include <functional>
 #include <map>
 
-#include "core/service/command/entry.h"
+#include "core/entry/entry.h"
 
 namespace emberline {
 

@@ -4,7 +4,7 @@
 
 #include <utility>
 
-#include "core/replica/order/history_rules.h"
+#include "core/replica/history/history_rules.h"
 #include "sim/progress.h"
 #include "sim/swarm/draw.h"
 #include "sim/swarm/plot_field.h"

@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "core/base/require.h"
-#include "core/service/command/command_body.h"
+#include "core/entry/command_body.h"
 #include "core/service/command/standing.h"
 #include "core/service/console/console.h"
 #include "core/service/receipt/receipt_desk.h"

@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <memory>
 
+#include "core/entry/command_body.h"
 #include "core/replica/log/recovery.h"
-#include "core/replica/order/view.h"
-#include "core/service/command/command_body.h"
+#include "core/replica/view/view.h"
 #include "core/service/command/judged_log.h"
 #include "core/support/memory_disk.h"
 

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "core/replica/order/view.h"
+#include "core/replica/view/view.h"
 
 namespace emberline {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "core/replica/order/order_host.h"
+#include "core/replica/order_host.h"
 
 namespace emberline {
 

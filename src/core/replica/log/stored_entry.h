@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "core/base/dictionary.h"
-#include "core/replica/order/message.h"
+#include "core/replica/message.h"
 
 namespace emberline {
 

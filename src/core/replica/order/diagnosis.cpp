@@ -1,6 +1,6 @@
 #include "core/replica/order/diagnosis.h"
 
-#include "core/replica/order/agenda.h"
+#include "core/replica/seats/agenda.h"
 
 namespace emberline::ordering {
 

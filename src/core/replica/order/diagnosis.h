@@ -1,7 +1,7 @@
 #pragma once
 
-#include "core/replica/order/order_status.h"
-#include "core/replica/order/seats.h"
+#include "core/replica/order_status.h"
+#include "core/replica/seats/seats.h"
 
 namespace emberline::ordering {
 

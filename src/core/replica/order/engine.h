@@ -1,13 +1,13 @@
 #pragma once
 
-#include "core/replica/order/announcer.h"
-#include "core/replica/order/console_role.h"
 #include "core/replica/order/diagnosis.h"
-#include "core/replica/order/mover.h"
 #include "core/replica/order/order.h"
-#include "core/replica/order/salvage.h"
-#include "core/replica/order/volunteer.h"
-#include "core/replica/order/voter.h"
+#include "core/replica/seats/mover.h"
+#include "core/replica/seats/volunteer.h"
+#include "core/replica/stamping/console_role.h"
+#include "core/replica/stamping/salvage.h"
+#include "core/replica/voting/announcer.h"
+#include "core/replica/voting/voter.h"
 
 namespace emberline::ordering {
 

@@ -4,9 +4,9 @@
 #include <ranges>
 
 #include "core/base/require.h"
+#include "core/port/crypto.h"
 #include "core/service/admin/key_wrap.h"
-#include "core/service/admin/open_change.h"
-#include "core/service/proof/crypto.h"
+#include "core/service/roster/open_change.h"
 
 namespace emberline {
 

@@ -1,7 +1,7 @@
 #include "core/service/admin/amendments.h"
 
 #include "core/base/short_text.h"
-#include "core/service/admin/label_codec.h"
+#include "core/entry/label_codec.h"
 
 namespace emberline {
 

@@ -1,6 +1,6 @@
 #include "core/service/admin/enclosures.h"
 
-#include "core/service/command/command_body.h"
+#include "core/entry/command_body.h"
 
 namespace emberline {
 

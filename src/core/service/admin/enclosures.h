@@ -3,8 +3,8 @@
 // command.
 #pragma once
 
-#include "core/replica/order/order_host.h"
-#include "core/service/admin/admin_chain.h"
+#include "core/replica/order_host.h"
+#include "core/service/roster/admin_chain.h"
 
 namespace emberline {
 

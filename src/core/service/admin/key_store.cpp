@@ -4,7 +4,7 @@
 
 #include "core/base/bits.h"
 #include "core/disk/records.h"
-#include "core/replica/order/pulse.h"
+#include "core/replica/view/pulse.h"
 #include "core/service/admin/key_wrap.h"
 
 namespace emberline {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/link/key_feed.h"
-#include "core/service/admin/admin_chain.h"
+#include "core/service/roster/admin_chain.h"
 
 namespace emberline {
 

@@ -7,7 +7,7 @@
 #include <memory>
 
 #include "core/base/require.h"
-#include "core/service/proof/crypto.h"
+#include "core/port/crypto.h"
 
 namespace emberline {
 

@@ -1,7 +1,7 @@
 #include "core/service/admin/revocation.h"
 
-#include "core/service/command/command_body.h"
-#include "core/service/proof/crypto.h"
+#include "core/entry/command_body.h"
+#include "core/port/crypto.h"
 
 namespace emberline {
 

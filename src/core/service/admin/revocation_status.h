@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/service/admin/admin_record.h"
+#include "core/entry/admin_record.h"
 #include "core/service/admin/key_wrap.h"
 #include "core/service/roster/standing.h"
 

@@ -4,9 +4,9 @@
 #include <map>
 
 #include "core/base/bits.h"
+#include "core/entry/target_receipt.h"
 #include "core/replica/gossip_store.h"
 #include "core/service/census/unit_status.h"
-#include "core/service/receipt/target_receipt.h"
 #include "core/service/roster/unit_identity.h"
 #include "core/wire/survey.h"
 

@@ -1,9 +1,9 @@
 // What a console knows of one unit.
 #pragma once
 
+#include "core/entry/target_receipt.h"
 #include "core/port/config.h"
 #include "core/service/console/command.h"
-#include "core/service/receipt/target_receipt.h"
 
 namespace emberline {
 

@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "core/base/short_text.h"
-#include "core/service/command/command_body.h"
+#include "core/entry/command_body.h"
 
 namespace emberline {
 

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "core/entry/address.h"
 #include "core/replica/log/entry_store.h"
-#include "core/service/command/address.h"
 #include "core/service/command/repeats.h"
 
 namespace emberline {

@@ -1,8 +1,8 @@
 #include "core/service/command/judged_log.h"
 
-#include "core/service/admin/admin_record.h"
-#include "core/service/command/command_body.h"
-#include "core/service/command/command_pack.h"
+#include "core/entry/admin_record.h"
+#include "core/entry/command_body.h"
+#include "core/entry/command_pack.h"
 #include "core/service/command/standing.h"
 
 namespace emberline {

@@ -3,10 +3,10 @@
 #include <ranges>
 
 #include "core/base/short_text.h"
-#include "core/migrate/former_verdicts.h"
-#include "core/service/admin/admin_record.h"
-#include "core/service/command/command_body.h"
-#include "core/service/command/command_pack.h"
+#include "core/entry/admin_record.h"
+#include "core/entry/command_body.h"
+#include "core/entry/command_pack.h"
+#include "core/service/command/migrate/former_verdicts.h"
 #include "core/service/command/standing.h"
 
 namespace emberline {

@@ -2,11 +2,11 @@
 
 #include <functional>
 
+#include "core/entry/proof_check.h"
+#include "core/entry/try_tag.h"
 #include "core/replica/log/log_records.h"
 #include "core/replica/log/stored_entry.h"
 #include "core/service/command/try_index.h"
-#include "core/service/command/try_tag.h"
-#include "core/service/proof/proof_check.h"
 
 namespace emberline {
 

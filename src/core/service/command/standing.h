@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "core/service/command/entry.h"
+#include "core/entry/entry.h"
 
 namespace emberline {
 

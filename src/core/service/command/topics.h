@@ -1,7 +1,7 @@
 // Which topics a unit has, by its kind in the roster, and so who owes a report of a command.
 #pragma once
 
-#include "core/service/command/entry.h"
+#include "core/entry/entry.h"
 
 namespace emberline {
 

@@ -5,7 +5,7 @@
 #include <map>
 #include <string>
 
-#include "core/service/command/entry.h"
+#include "core/entry/entry.h"
 
 namespace emberline {
 

@@ -1,6 +1,6 @@
 #include "core/service/console/deduplicator.h"
 
-#include "core/service/command/command_body.h"
+#include "core/entry/command_body.h"
 #include "core/service/console/tagging.h"
 
 namespace emberline {

@@ -1,7 +1,7 @@
 // When two submissions are one command, and the tag that says so in the log.
 #pragma once
 
-#include "core/service/command/try_tag.h"
+#include "core/entry/try_tag.h"
 #include "core/service/console/command.h"
 
 namespace emberline {

@@ -4,8 +4,8 @@
 
 #include "core/base/require.h"
 #include "core/base/short_text.h"
+#include "core/port/crypto.h"
 #include "core/replica/log/stored_entry.h"
-#include "core/service/proof/crypto.h"
 #include "core/service/receipt/receipt_mac.h"
 
 namespace emberline {

@@ -1,9 +1,9 @@
 // What a unit tells the consoles outside the order. docs/maintainers/receipts.md has the design.
 #pragma once
 
+#include "core/entry/target_receipt.h"
 #include "core/port/credentials.h"
 #include "core/port/disk.h"
-#include "core/service/receipt/target_receipt.h"
 
 namespace emberline {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "core/replica/order/watermarks.h"
+#include "core/replica/watermarks.h"
 #include "core/service/event/events.h"
 
 namespace emberline {

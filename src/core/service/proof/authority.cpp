@@ -1,7 +1,7 @@
 #include "core/service/proof/authority.h"
 
 #include "core/base/bits.h"
-#include "core/service/proof/crypto.h"
+#include "core/port/crypto.h"
 
 namespace emberline {
 

@@ -4,7 +4,7 @@
 
 #include "core/base/bits.h"
 #include "core/disk/records.h"
-#include "core/service/command/command_body.h"
+#include "core/entry/command_body.h"
 #include "core/service/proof/proof.h"
 
 namespace emberline {

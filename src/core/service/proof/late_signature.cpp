@@ -1,11 +1,11 @@
 #include "core/service/proof/late_signature.h"
 
 #include "core/base/bits.h"
-#include "core/service/admin/admin_record.h"
-#include "core/service/command/command_body.h"
-#include "core/service/proof/crypto.h"
+#include "core/entry/admin_record.h"
+#include "core/entry/command_body.h"
+#include "core/entry/proof_check.h"
+#include "core/port/crypto.h"
 #include "core/service/proof/proof.h"
-#include "core/service/proof/proof_check.h"
 
 namespace emberline {
 

@@ -2,8 +2,8 @@
 // docs/maintainers/revocation.md has the rules.
 #pragma once
 
+#include "core/entry/entry.h"
 #include "core/port/credentials.h"
-#include "core/service/command/entry.h"
 
 namespace emberline {
 

@@ -1,6 +1,6 @@
 #include "core/service/proof/pair_keyring.h"
 
-#include "core/service/proof/crypto.h"
+#include "core/port/crypto.h"
 
 namespace emberline {
 

@@ -1,7 +1,7 @@
 #include "core/service/proof/proof.h"
 
 #include "core/base/bits.h"
-#include "core/service/command/command_body.h"
+#include "core/entry/command_body.h"
 
 namespace emberline {
 

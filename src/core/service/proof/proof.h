@@ -1,7 +1,7 @@
 // What a proof covers, and which kind a command must have. docs/operators/security.md has the table.
 #pragma once
 
-#include "core/service/command/entry.h"
+#include "core/entry/entry.h"
 
 namespace emberline {
 

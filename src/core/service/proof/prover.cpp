@@ -1,9 +1,9 @@
 #include "core/service/proof/prover.h"
 
-#include "core/service/command/command_body.h"
-#include "core/service/command/command_pack.h"
+#include "core/entry/command_body.h"
+#include "core/entry/command_pack.h"
+#include "core/port/crypto.h"
 #include "core/service/command/standing.h"
-#include "core/service/proof/crypto.h"
 #include "core/service/proof/proof.h"
 
 namespace emberline {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "core/replica/order/order_host.h"
-#include "core/service/command/entry.h"
+#include "core/entry/entry.h"
+#include "core/replica/order_host.h"
 #include "core/service/proof/trust.h"
 
 namespace emberline {

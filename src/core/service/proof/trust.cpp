@@ -1,6 +1,6 @@
 #include "core/service/proof/trust.h"
 
-#include "core/service/admin/admin_watch.h"
+#include "core/service/roster/admin_watch.h"
 
 namespace emberline {
 

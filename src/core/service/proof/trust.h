@@ -1,8 +1,8 @@
 #pragma once
 
 #include "core/port/config.h"
-#include "core/service/admin/admin_chain.h"
 #include "core/service/proof/pair_keyring.h"
+#include "core/service/roster/admin_chain.h"
 
 namespace emberline {
 

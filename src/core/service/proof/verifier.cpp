@@ -4,11 +4,11 @@
 
 #include "core/base/bits.h"
 #include "core/disk/records.h"
-#include "core/migrate/former_verdicts.h"
-#include "core/service/admin/admin_record.h"
-#include "core/service/command/command_body.h"
-#include "core/service/command/command_pack.h"
-#include "core/service/proof/crypto.h"
+#include "core/entry/admin_record.h"
+#include "core/entry/command_body.h"
+#include "core/entry/command_pack.h"
+#include "core/port/crypto.h"
+#include "core/service/command/migrate/former_verdicts.h"
 #include "core/service/proof/proof.h"
 
 namespace emberline {

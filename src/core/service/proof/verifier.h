@@ -1,8 +1,8 @@
 #pragma once
 
+#include "core/entry/proof_check.h"
 #include "core/service/command/judged_log.h"
 #include "core/service/proof/late_proofs.h"
-#include "core/service/proof/proof_check.h"
 #include "core/service/proof/trust.h"
 
 namespace emberline {

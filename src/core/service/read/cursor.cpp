@@ -1,7 +1,7 @@
 #include "core/service/read/cursor.h"
 
 #include "core/base/names.h"
-#include "core/service/command/command_body.h"
+#include "core/entry/command_body.h"
 
 namespace emberline {
 

@@ -3,7 +3,7 @@
 
 #include <variant>
 
-#include "core/service/proof/proof_check.h"
+#include "core/entry/proof_check.h"
 #include "core/service/read/entry_search.h"
 
 namespace emberline::service {

@@ -5,8 +5,8 @@
 #include <ranges>
 
 #include "core/base/short_text.h"
-#include "core/service/command/address.h"
-#include "core/service/command/command_body.h"
+#include "core/entry/address.h"
+#include "core/entry/command_body.h"
 #include "core/service/command/judged_log.h"
 #include "core/service/roster/node_roster.h"
 

@@ -4,8 +4,8 @@
 
 #include "core/base/bits.h"
 #include "core/disk/records.h"
-#include "core/service/admin/admin_record.h"
-#include "core/service/command/command_body.h"
+#include "core/entry/admin_record.h"
+#include "core/entry/command_body.h"
 
 namespace emberline {
 namespace {

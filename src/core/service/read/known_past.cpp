@@ -1,6 +1,6 @@
 #include "core/service/read/known_past.h"
 
-#include "core/service/command/command_body.h"
+#include "core/entry/command_body.h"
 
 namespace emberline::service {
 

@@ -3,9 +3,9 @@
 #include <fmt/core.h>
 
 #include "core/base/require.h"
+#include "core/entry/command_body.h"
+#include "core/entry/compression.h"
 #include "core/replica/log/recovery.h"
-#include "core/service/command/command_body.h"
-#include "core/service/command/compression.h"
 #include "core/service/command/judged_log.h"
 #include "core/service/roster/node_roster.h"
 

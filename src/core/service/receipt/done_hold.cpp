@@ -1,7 +1,7 @@
 #include "core/service/receipt/done_hold.h"
 
 #include "core/base/deadline.h"
-#include "core/service/command/command_body.h"
+#include "core/entry/command_body.h"
 
 namespace emberline {
 

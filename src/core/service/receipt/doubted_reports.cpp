@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include "core/disk/records.h"
-#include "core/service/command/command_body.h"
+#include "core/entry/command_body.h"
 #include "core/service/receipt/receipt_inbox.h"
 
 namespace emberline {

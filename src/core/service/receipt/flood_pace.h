@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "core/base/random.h"
-#include "core/transport/live/rate_estimator.h"
+#include "core/base/rate_estimator.h"
 
 namespace emberline {
 

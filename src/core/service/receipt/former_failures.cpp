@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "core/base/bits.h"
-#include "core/service/command/command_body.h"
+#include "core/entry/command_body.h"
 
 namespace emberline {
 

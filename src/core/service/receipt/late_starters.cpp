@@ -1,6 +1,6 @@
 #include "core/service/receipt/late_starters.h"
 
-#include "core/service/command/address.h"
+#include "core/entry/address.h"
 #include "core/service/read/entry_search.h"
 
 namespace emberline {

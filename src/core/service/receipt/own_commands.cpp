@@ -4,8 +4,8 @@
 #include <utility>
 
 #include "core/disk/records.h"
-#include "core/service/command/address.h"
-#include "core/service/command/command_body.h"
+#include "core/entry/address.h"
+#include "core/entry/command_body.h"
 
 namespace emberline {
 

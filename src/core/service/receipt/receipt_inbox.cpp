@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "core/service/command/command_body.h"
+#include "core/entry/command_body.h"
 
 namespace emberline {
 

@@ -1,7 +1,7 @@
 #include "core/service/receipt/receipt_sheet.h"
 
 #include "core/base/two_way.h"
-#include "core/service/command/command_body.h"
+#include "core/entry/command_body.h"
 
 namespace emberline {
 

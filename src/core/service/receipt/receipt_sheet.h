@@ -1,8 +1,8 @@
 #pragma once
 
 #include "core/base/bits.h"
+#include "core/entry/target_receipt.h"
 #include "core/service/console/command.h"
-#include "core/service/receipt/target_receipt.h"
 
 namespace emberline {
 

@@ -5,7 +5,7 @@
 
 #include "core/base/deadline.h"
 #include "core/base/random.h"
-#include "core/service/command/address.h"
+#include "core/entry/address.h"
 
 namespace emberline {
 

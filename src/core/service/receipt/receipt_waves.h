@@ -2,8 +2,8 @@
 
 #include <map>
 
+#include "core/entry/target_receipt.h"
 #include "core/service/command/judged_log.h"
-#include "core/service/receipt/target_receipt.h"
 
 namespace emberline {
 

@@ -1,10 +1,10 @@
 #pragma once
 
+#include "core/clock/pace.h"
 #include "core/service/receipt/late_starters.h"
 #include "core/service/receipt/own_commands.h"
 #include "core/service/receipt/receipt_desk.h"
 #include "core/service/receipt/receipt_writer.h"
-#include "core/time/pace.h"
 
 namespace emberline {
 

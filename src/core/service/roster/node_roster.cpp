@@ -1,9 +1,9 @@
 #include "core/service/roster/node_roster.h"
 
 #include "core/disk/records.h"
-#include "core/migrate/former_verdicts.h"
-#include "core/service/command/address.h"
-#include "core/service/command/command_body.h"
+#include "core/entry/address.h"
+#include "core/entry/command_body.h"
+#include "core/service/roster/migrate/former_targets.h"
 
 namespace emberline {
 

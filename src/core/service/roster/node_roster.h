@@ -1,8 +1,8 @@
 // One node's roster, and what it makes of each entry: docs/maintainers/roster.md.
 #pragma once
 
-#include "core/migrate/carried_zones.h"
-#include "core/service/admin/admin_watch.h"
+#include "core/service/roster/admin_watch.h"
+#include "core/service/roster/migrate/carried_zones.h"
 
 namespace emberline {
 

@@ -4,9 +4,9 @@
 #include <utility>
 
 #include "core/base/short_text.h"
-#include "core/service/admin/open_change.h"
-#include "core/service/command/address.h"
+#include "core/entry/address.h"
 #include "core/service/command/topics.h"
+#include "core/service/roster/open_change.h"
 
 namespace emberline {
 

@@ -3,8 +3,8 @@
 
 #include <set>
 
+#include "core/entry/admin_record.h"
 #include "core/port/config.h"
-#include "core/service/admin/admin_record.h"
 #include "core/service/roster/standing.h"
 
 namespace emberline {

@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "core/replica/order/watermarks.h"
+#include "core/replica/watermarks.h"
 #include "core/transport/mac/neighbours.h"
 
 namespace emberline {

@@ -2,8 +2,8 @@
 
 #include <xxhash.h>
 
-#include "core/replica/order/pulse.h"
-#include "core/replica/order/view.h"
+#include "core/replica/view/pulse.h"
+#include "core/replica/view/view.h"
 
 namespace emberline {
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/replica/log/log_feed.h"
-#include "core/replica/order/order_feed.h"
+#include "core/replica/order_feed.h"
 
 namespace emberline {
 

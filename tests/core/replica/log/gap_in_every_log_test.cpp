@@ -1,7 +1,7 @@
 // The relays' cards have lost what a console leapt over, so the messages that it kept are the only copy.
 #include <gtest/gtest.h>
 
-#include "core/replica/order/salvage.h"
+#include "core/replica/stamping/salvage.h"
 #include "core/support/log_rig.h"
 
 namespace emberline::ordering {

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "core/service/admin/admin_watch.h"
+#include "core/service/roster/admin_watch.h"
 #include "core/support/log_rig.h"
 
 namespace emberline {

@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "core/replica/order/mesh.h"
-#include "core/replica/order/view_change_state.h"
+#include "core/replica/view/view_change_state.h"
 #include "support/open_bug.h"
 
 namespace emberline::order_test {

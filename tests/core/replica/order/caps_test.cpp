@@ -1,12 +1,12 @@
 // What ordering does at each of its caps. docs/maintainers/limits.md lists them.
 #include <gtest/gtest.h>
 
-#include "core/replica/order/claims.h"
-#include "core/replica/order/codec.h"
 #include "core/replica/order/mesh.h"
-#include "core/replica/order/pool.h"
-#include "core/replica/order/salvage.h"
-#include "core/replica/order/source_history.h"
+#include "core/replica/stamping/salvage.h"
+#include "core/replica/timeline/claims.h"
+#include "core/replica/timeline/pool.h"
+#include "core/replica/timeline/source_history.h"
+#include "core/replica/view/codec.h"
 #include "core/transport/sync/coded_blob.h"
 
 namespace emberline::order_test {

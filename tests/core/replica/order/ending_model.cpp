@@ -6,7 +6,7 @@
 #include <functional>
 #include <unordered_set>
 
-#include "core/replica/order/quorum.h"
+#include "core/replica/view/quorum.h"
 
 namespace emberline::order_test {
 

@@ -2,8 +2,8 @@
 #include <gtest/gtest.h>
 
 #include "core/replica/order/ending_model.h"
-#include "core/replica/order/quorum.h"
 #include "core/replica/order/testimony_model.h"
+#include "core/replica/view/quorum.h"
 
 namespace emberline::order_test {
 namespace {

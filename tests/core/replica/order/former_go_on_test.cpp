@@ -1,8 +1,8 @@
 // Up to disk format 5, an order to go on left its marks in ordering's records.
 #include <gtest/gtest.h>
 
-#include "core/replica/order/codec.h"
-#include "core/replica/order/records.h"
+#include "core/replica/view/codec.h"
+#include "core/replica/view/records.h"
 
 namespace emberline::ordering {
 namespace {

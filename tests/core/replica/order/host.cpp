@@ -1,7 +1,7 @@
 #include "core/replica/order/host.h"
 
-#include "core/replica/order/codec.h"
-#include "core/service/admin/admin_record.h"
+#include "core/entry/admin_record.h"
+#include "core/replica/view/codec.h"
 
 namespace emberline::order_test {
 

@@ -2,8 +2,8 @@
 #include <gtest/gtest.h>
 
 #include "core/replica/order/mesh.h"
-#include "core/replica/order/records.h"
 #include "core/replica/order/seeds.h"
+#include "core/replica/view/records.h"
 
 namespace emberline::order_test {
 namespace {

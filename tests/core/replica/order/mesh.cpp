@@ -1,7 +1,7 @@
 #include "core/replica/order/mesh.h"
 
-#include "core/service/admin/admin_record.h"
-#include "core/service/proof/crypto.h"
+#include "core/entry/admin_record.h"
+#include "core/port/crypto.h"
 
 namespace emberline::order_test {
 

@@ -4,7 +4,7 @@
 
 #include <unordered_set>
 
-#include "core/replica/order/quorum.h"
+#include "core/replica/view/quorum.h"
 
 namespace emberline::order_test {
 

@@ -5,8 +5,8 @@
 #include <set>
 
 #include "core/base/random.h"
-#include "core/service/admin/admin_record.h"
-#include "core/service/command/try_tag.h"
+#include "core/entry/admin_record.h"
+#include "core/entry/try_tag.h"
 
 namespace emberline {
 namespace {

@@ -2,8 +2,8 @@
 #include <gtest/gtest.h>
 
 #include "core/base/random.h"
-#include "core/service/command/address.h"
-#include "core/service/command/command_body.h"
+#include "core/entry/address.h"
+#include "core/entry/command_body.h"
 #include "core/service/console/command_record.h"
 #include "core/service/proof/proof.h"
 

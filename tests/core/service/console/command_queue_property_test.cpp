@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 #include <rapidcheck/gtest.h>
 
-#include "core/service/command/command_body.h"
+#include "core/entry/command_body.h"
 #include "core/support/console_rig.h"
 
 namespace emberline {

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "core/service/command/command_body.h"
+#include "core/entry/command_body.h"
 #include "core/support/console_rig.h"
 #include "core/time/age_gauge.h"
 

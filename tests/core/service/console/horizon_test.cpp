@@ -1,7 +1,7 @@
 // What a console cannot know of the past, it does not take for nothing.
 #include <gmock/gmock.h>
 
-#include "core/service/roster/addressing.h"
+#include "core/service/console/addressing.h"
 #include "core/support/console_rig.h"
 
 namespace emberline {

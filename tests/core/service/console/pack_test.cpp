@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "core/service/command/command_pack.h"
+#include "core/entry/command_pack.h"
 #include "core/support/console_rig.h"
 #include "core/support/log_rig.h"
 

@@ -3,9 +3,9 @@
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>
 
-#include "core/service/command/address.h"
+#include "core/entry/address.h"
+#include "core/service/console/leftovers.h"
 #include "core/service/console/tagging.h"
-#include "core/service/proof/leftovers.h"
 #include "core/support/console_rig.h"
 
 namespace emberline {

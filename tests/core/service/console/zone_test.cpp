@@ -1,11 +1,11 @@
 #include <gmock/gmock.h>
 
 #include "core/base/short_text.h"
-#include "core/service/command/address.h"
-#include "core/service/command/command_body.h"
-#include "core/service/command/try_tag.h"
+#include "core/entry/address.h"
+#include "core/entry/command_body.h"
+#include "core/entry/try_tag.h"
+#include "core/service/console/addressing.h"
 #include "core/service/receipt/receipt_waves.h"
-#include "core/service/roster/addressing.h"
 #include "core/support/console_rig.h"
 
 namespace emberline {

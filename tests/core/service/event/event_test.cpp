@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "core/service/proof/crypto.h"
+#include "core/port/crypto.h"
 
 namespace emberline {
 namespace {

@@ -1,8 +1,8 @@
 // What a replacement makes of MACs and late signatures, whoever has put them in the log.
 #include <gmock/gmock.h>
 
+#include "core/port/crypto.h"
 #include "core/service/proof/authority.h"
-#include "core/service/proof/crypto.h"
 #include "core/service/proof/proof.h"
 #include "core/service/proof/verifier.h"
 #include "core/support/log_rig.h"

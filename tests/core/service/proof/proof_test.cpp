@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "core/service/admin/admin_record.h"
-#include "core/service/command/command_pack.h"
+#include "core/entry/admin_record.h"
+#include "core/entry/command_pack.h"
 #include "core/service/proof/authority.h"
 #include "core/service/proof/verifier.h"
 #include "core/support/console_rig.h"

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "core/service/proof/crypto.h"
+#include "core/port/crypto.h"
 #include "core/service/read/saved_reader.h"
 #include "core/support/log_rig.h"
 

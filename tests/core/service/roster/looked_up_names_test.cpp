@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "core/service/roster/addressing.h"
+#include "core/service/console/addressing.h"
 
 namespace emberline {
 namespace {

@@ -4,10 +4,10 @@
 #include <deque>
 
 #include "core/base/random.h"
+#include "core/port/crypto.h"
 #include "core/service/admin/admin_issuer.h"
 #include "core/service/admin/amendments.h"
 #include "core/service/console/command_record.h"
-#include "core/service/proof/crypto.h"
 #include "core/service/proof/proof.h"
 #include "core/service/read/entry_search.h"
 #include "core/service/roster/node_roster.h"

@@ -3,11 +3,11 @@
 #include <gmock/gmock.h>
 
 #include "core/base/short_text.h"
-#include "core/migrate/former_verdicts.h"
+#include "core/port/crypto.h"
 #include "core/service/admin/amendments.h"
-#include "core/service/proof/crypto.h"
+#include "core/service/console/addressing.h"
 #include "core/service/read/entry_search.h"
-#include "core/service/roster/addressing.h"
+#include "core/service/roster/migrate/former_targets.h"
 #include "core/support/log_rig.h"
 #include "support/open_bug.h"
 
