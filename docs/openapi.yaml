@@ -294,7 +294,7 @@ paths:
         - {name: test, in: query, schema: {type: string}, description: "In place of `plan`: the units and zones to test, as in `targets`."}
         - {name: topic, in: query, schema: {type: string}, description: "With `test`: what to test, in place of `gate` and `siren`."}
         - {name: expect, in: query, schema: {type: string}, description: "The `checksum` of the plan that was shown. It is refused if that has changed."}
-        - {name: id, in: query, schema: {type: integer, format: int64}, description: "A random number below 2^32 that names the run. A repeat with it sends no step twice, at any console."}
+        - {name: id, in: query, schema: {type: integer, format: int64}, description: "A random number below 2^32 that names the run. A repeat with it sends no step twice, at any console. With other steps it gives `key_reused`."}
         - {name: first_try, in: query, schema: {type: boolean}, description: "This id has never been used, so the steps may all go at once. Never set it on a retry."}
         - $ref: "#/components/parameters/given"
         - $ref: "#/components/parameters/giver"
@@ -304,7 +304,7 @@ paths:
         default: {$ref: "#/components/responses/CommandError"}
     get:
       operationId: listRuns
-      summary: The present incident's runs, from any console and newest first. Unless you name it, a test is listed only while it is the newest. It may start a census
+      summary: The present incident's runs, from any console and newest first. Unless you name it, a test is listed only while it is the newest. A run with a start still to come is listed unless you give a limit. It may start a census
       parameters:
         - {name: id, in: query, schema: {type: integer, format: int64}}
         - {name: plan, in: query, schema: {type: string}}
@@ -320,7 +320,7 @@ paths:
   /v1/runs/finish:
     post:
       operationId: finishRun
-      summary: Send the steps that the log lacks, one after another, unless the run is called off
+      summary: Send the steps that the log lacks, one after another, unless the run is called off. A step that may undo a later command is left out, and the error is then `overtaken`
       parameters:
         - $ref: "#/components/parameters/run"
         - $ref: "#/components/parameters/given"
@@ -333,9 +333,10 @@ paths:
   /v1/runs/call-off:
     post:
       operationId: callRunOff
-      summary: Stop its sirens, and drop its steps that have not been carried out
+      summary: Stop its sirens, and drop its steps that have not been carried out. With no `id` it is the last run of a plan, and that plan's earlier ones that are still open. If this console had yet to hear of the last, the error is `overtaken`
       parameters:
-        - $ref: "#/components/parameters/run"
+        - {name: id, in: query, schema: {type: integer, format: int64}}
+        - {name: plan, in: query, schema: {type: string}}
         - $ref: "#/components/parameters/given"
         - $ref: "#/components/parameters/giver"
         - $ref: "#/components/parameters/timeout_s"
@@ -380,7 +381,7 @@ paths:
       summary: The messages to this console in the present incident that nobody has seen. Report one as done to say that you have
       responses:
         "200":
-          description: One on each line, newest first
+          description: One on each line, the urgent first and then the newest
           content:
             application/x-ndjson:
               schema:

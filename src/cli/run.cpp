@@ -30,6 +30,7 @@ struct RunOptions {
     bool finishes = false;
     bool calls_off = false;
     Timeout timeout{patience_default};
+    WallTime began = WallClock::now();
 };
 
 std::string step_words(const json& step) {
@@ -72,7 +73,7 @@ std::string run_words(const json& run) {
     return words;
 }
 
-// The wait counts from the last start.
+// The usual wait counts from the last start, and one that is given counts for the whole job.
 ExitCode follow(const RunOptions& options, json run, Output& output) {
     const auto is_open = [&] { return run.at("state") == "running" || run.at("state") == "calling off"; };
     double wait_s = options.timeout.seconds(slowdown_in(options.node.ask("GET", "/v1/status")));
@@ -82,7 +83,8 @@ ExitCode follow(const RunOptions& options, json run, Output& output) {
                   }).value("start_s", 0);
     }
     const std::chrono::duration<double> patience{options.shows && !options.timeout.given_s ? 0 : wait_s};
-    for (const WallTime began = WallClock::now(); is_open() && WallClock::now() - began < patience;) {
+    const WallTime began = options.timeout.given_s ? options.began : WallClock::now();
+    while (is_open() && WallClock::now() - began < patience) {
         output.progress((WallClock::now() - began) / patience, "sent; waiting for the units' reports");
         std::this_thread::sleep_for(poll_interval);
         const std::vector<json> lines = options.node.ask_lines("/v1/runs?stale&id=" + run.at("id").dump());
@@ -106,35 +108,35 @@ ExitCode start(const RunOptions& options, const std::string& query, Token given,
         output);
 }
 
+std::string chosen(const RunOptions& options) {
+    return fmt::format("{}{}", options.name ? "&plan=" + url_encoded(*options.name) : "",
+                       options.id ? fmt::format("&id={}", *options.id) : "");
+}
+
 ExitCode resume(const RunOptions& options, Token given, Output& output) {
-    std::vector<json> runs =
-        options.node.ask_lines(fmt::format("/v1/runs?limit=16&stale={}{}{}", options.calls_off,
-                                           options.name ? "&plan=" + url_encoded(*options.name) : "",
-                                           options.id ? fmt::format("&id={}", *options.id) : ""));
-    std::erase_if(runs, [&](const json& run) { return options.calls_off && run.at("test") == true; });
+    const std::vector<json> runs = options.node.ask_lines("/v1/runs?limit=1" + chosen(options));
     if (runs.empty()) {
         throw CommandFailure(ExitCode::negative,
                              "this console's log has no such run in the present incident");
     }
-    const auto act_on = [&](const json& run, Token token) {
-        const std::string target =
-            fmt::format("/v1/runs/{}?id={}", options.finishes ? "finish" : "call-off", run.at("id").dump());
-        return ask_for_job(options.node, target, options.timeout, token, "Run this again.");
-    };
-    if (!options.calls_off) {
-        return follow(options, options.shows ? runs.front() : act_on(runs.front(), given), output);
-    }
-    // Two crews may each have started the plan, and a gate holds both their steps.
-    std::vector<json> called_off{act_on(runs.front(), given)};
-    for (const json& earlier : std::span{runs}.subspan(1)) {
-        if (earlier.at("name") == runs.front().at("name") && earlier.at("can_call_off") == true &&
-            earlier.at("state") != "done") {
-            called_off.push_back(act_on(earlier, token_for_now()));
+    const std::string target = "/v1/runs/finish?id=" + runs.front().at("id").dump();
+    return follow(options,
+                  options.shows
+                      ? runs.front()
+                      : ask_for_job(options.node, target, options.timeout, given, "Run this again."),
+                  output);
+}
+
+ExitCode call_off(const RunOptions& options, Token given, Output& output) {
+    const json last = ask_for_job(options.node, "/v1/runs/call-off?" + chosen(options), options.timeout,
+                                  given, "It may not be called off. Run this again.");
+    ExitCode gravest = follow(options, last, output);
+    for (const json& run :
+         options.node.ask_lines("/v1/runs?limit=16&stale&plan=" + url_encoded(last.value("name", "")))) {
+        if (!options.id && run.at("index") < last.at("index") && run.at("can_call_off") == true &&
+            !run.at("call_offs").empty()) {
+            gravest = std::max(gravest, follow(options, run, output));
         }
-    }
-    ExitCode gravest = ExitCode::ok;
-    for (const json& run : called_off) {
-        gravest = std::max(gravest, follow(options, run, output));
     }
     return gravest;
 }
@@ -142,7 +144,7 @@ ExitCode resume(const RunOptions& options, Token given, Output& output) {
 ExitCode run(const RunOptions& options, Output& output) {
     const Token given = token_for_now();
     if (options.shows || options.finishes || options.calls_off) {
-        return resume(options, given, output);
+        return (options.calls_off ? call_off : resume)(options, given, output);
     }
     std::vector<json> plans = options.node.ask_lines("/v1/plans");
     std::erase_if(plans, [&](const json& plan) {

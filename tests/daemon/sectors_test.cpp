@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "core/base/random.h"
+#include "daemon/crew/kind_reader.h"
 
 namespace emberline {
 namespace {
@@ -32,6 +33,22 @@ TEST(Sectors, OnlyAStepThatEveryConsoleReadsAlikeCounts) {
     others[1].verdict = Verdict::forged;
     others[2].subject = "sector-3";
     EXPECT_TRUE(std::ranges::none_of(others, counts));
+}
+
+TEST(Sectors, ASignedTakeThatThisConsoleCannotProveLeavesTheHolderInDoubt) {
+    Entry take = entry_of(5, 1, "take a after 4");
+    for (const ProofKind kind :
+         {ProofKind::signature, ProofKind::in_pack, ProofKind::macs, ProofKind::none}) {
+        take.proof.kind = kind;
+        take.verdict = Verdict::applies;
+        const bool counts_once_proved = sector_step_in(take).has_value();
+        take.verdict = Verdict::unproven;
+        EXPECT_EQ(may_count_elsewhere(take), counts_once_proved);
+        take.verdict = Verdict::unknown;
+        EXPECT_TRUE(may_count_elsewhere(take));
+        take.verdict = Verdict::forged;
+        EXPECT_FALSE(may_count_elsewhere(take));
+    }
 }
 
 TEST(Sectors, AStepFromBeforeTheIncidentCountsForNothing) {

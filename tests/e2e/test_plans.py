@@ -20,10 +20,10 @@ def site(emberline, tmp_path):
         yield made.begin()
 
 
-def send_head(console, run, steps, name="by-hand"):
+def send_head(console, run, steps, name="by-hand", **options):
     """As a console that burnt before it could send any step."""
     head = json.dumps({"run": run, "name": name, "test": False, "steps": steps})
-    return console.send(head, subject="run", require_proof="true")
+    return console.send(head, subject="run", require_proof="true", **options)
 
 
 def test_one_command_previews_a_plan_sends_it_and_tables_each_unit(site, cli):
@@ -67,6 +67,41 @@ def test_a_call_off_ends_both_runs_of_a_plan_that_two_crews_started_and_no_test_
     assert [run["state"] for run in truck.call("GET", "/v1/runs", plan="slow").lines] == ["called off"] * 2
 
 
+def test_a_cut_off_console_does_not_pass_an_earlier_call_off_for_that_of_the_last_run(site, cli):
+    base, *others = site.nodes
+    send_head(base, 6, [["gate-5", "gate", "open", 0]], name="drill", wait="delivered")
+    cli("run", "--call-off", "--data", base.data, "--timeout", PATIENCE_S)
+    for node in others:
+        node.kill()
+    send_head(base, 7, [["gate-6", "gate", "open", 0]], wait="queued", expiry_s="never")
+    patient = site.spawn("run", "--call-off", "--data", base.data, "--timeout", 3000, "--json")
+    eventually(lambda: len(base.call("GET", "/v1/commands").lines) == 5 or patient.poll() is not None)
+    cli("run", "--call-off", "--data", base.data, "--timeout", 1, code=4)
+    for node in others:
+        node.start()
+    assert "run 7, is NOT called off" in patient.stdout.read() and patient.wait() == 1
+
+
+def test_a_call_off_leaves_another_plans_step_at_a_shared_siren(site, cli):
+    base = site.consoles[0]
+    site.plans.write_text(PLANS + "now,zone:ridge,sound,\n")
+    cli("run", "now", "--data", base.data, "--timeout", PATIENCE_S)
+    base.call("POST", "/v1/runs", plan="slow")
+    cli("run", "now", "--call-off", "--data", base.data, "--timeout", PATIENCE_S)
+    assert site.moves()[1] == ["sound", "call-off"]  # the words of the command for which it stopped
+    eventually(lambda: table_of(await_run(base, "running", plan="slow"))[1] == {"siren-4": "waiting"})
+
+
+def test_newer_runs_push_no_waiting_plan_off_the_list_and_an_id_means_one_plan(site, cli):
+    base = site.consoles[0]
+    run = base.call("POST", "/v1/runs", plan="slow").json
+    for number in range(6):
+        send_head(base, number, [["gate-5", "gate", "open", 0]], wait="delivered")
+    eventually(lambda: [each["id"] for each in base.call("GET", "/v1/runs").lines] == [5, 4, 3, 2, 1, run["id"]])
+    for words in ["run", "evacuate-east"], ["test", "--to", "gate-5"]:
+        assert "has other steps" in cli(*words, "--id", run["id"], "--data", base.data, code=1).stderr
+
+
 def test_a_call_off_reaches_a_unit_that_has_left_the_zone(site, cli):
     base = site.consoles[0]
     run = base.call("POST", "/v1/runs", plan="slow").json
@@ -103,6 +138,16 @@ def test_two_consoles_finish_a_half_sent_plan_at_once_and_each_step_is_carried_o
     assert site.moves() == [["sound"], ["sound"], ["close"], ["close"]]
 
 
+def test_finishing_leaves_out_a_step_that_would_undo_a_later_command(site, cli):
+    base = site.consoles[0]
+    send_head(base, 7, [["zone:town", "gate", "open", 0], ["zone:canyon", "siren", "sound", 0]], wait="delivered")
+    base.send("close", targets="gate-6", urgent="true", wait="confirmed")
+    refusal = cli("run", "--finish", "--data", base.data, "--timeout", PATIENCE_S, code=1).stderr
+    assert "step 1 is not sent" in refusal and "gate-6" in refusal
+    eventually(lambda: site.moves()[0] == ["sound"])
+    assert table_of(await_run(base, "half sent"))[0] == {"gate-5": "not sent", "gate-6": "not sent"}
+
+
 def test_a_console_that_has_missed_the_call_off_finishes_nothing(site):
     base, truck = site.consoles
     truck.log(send_head(base, 7, [["zone:canyon", "siren", "sound", 0]])["index"])
@@ -137,7 +182,7 @@ def test_a_step_whose_first_try_comes_after_another_console_has_sent_it_is_not_c
 
 def test_a_bad_plan_is_refused_whole_with_its_line_and_cause(site, cli):
     base = site.consoles[0]
-    faults = {"zone:nowhere,sound,": "no such zone", "canyon,sound,": "write zone:canyon", "gate-5,sound,": "topic",
+    faults = {"zone:nowhere,sound,": "nowhere", "canyon,sound,": "write zone:canyon", "gate-5,sound,": "topic",
               "zone:town,clsoe,": "is no action", "zone:town,close,soon": "whole number",
               "zone:town,close now,": "follows the action", "siren-3,stop,60": "siren-3 is in step 1 already",
               "zone:town,close *=5,": "is no action", "gate-5,gate-6,close,": "whole number"}

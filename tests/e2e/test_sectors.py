@@ -1,14 +1,18 @@
 """One console at most holds a sector, and `sign-off` tells what it leaves behind."""
 
 import contextlib
+import shutil
+import subprocess
 import uuid
 
 import pytest
 from crew_site import CrewSite
+from test_proofs import edit_document
 from live_mesh import PATIENCE_S, eventually
 from pages import await_text, is_wider_than_phone
 from test_board import open_board, press
 from test_console_page_faults import boot
+from test_examples import field  # noqa: F401
 from test_python_client import client  # noqa: F401
 
 TAKE = "take sector-3 after 0"
@@ -62,6 +66,7 @@ def test_the_holder_changes_at_the_accept_and_no_third_truck_gets_between(trucks
     assert sector(first, "take", "Sector 3") == "sector-3 is held by truck-1.\n"
     assert "held by truck-1" in sector(second, "accept", "sector-3", code=1)
     assert "and offered to truck-2" in sector(first, "offer", "sector-3", "--to", "truck-2")
+    assert "held by truck-1" in sector(third, "take", "sector\u20133", code=1)
     for verb in "take", "accept", "release":
         assert "held by truck-1, and offered to truck-2" in sector(third, verb, "sector-3", code=1)
     assert sector(second, "accept", "sector-3") == sector(third, "list") == "sector-3 is held by truck-2.\n"
@@ -116,6 +121,23 @@ def test_a_cut_off_console_is_not_told_that_it_holds_what_it_sees_free(trucks, c
     assert "not decided" in cli("sector", "take", "sector-3", "--data", base.data, "--timeout", 1, code=4).stderr
 
 
+def test_a_take_that_waited_in_a_cut_while_another_won_is_answered_with_the_holder(field, emberline, cli):  # noqa: F811
+    def take(console, timeout_s):
+        return ["sector", "take", "sector-3", "--data", field.row(console)["data"], "--timeout", str(timeout_s)]
+
+    field.cut_off(2)
+    cli(*take(2, 1), code=4)
+    assert cli(*take(1, 3000)).stdout == "sector-3 is held by node 1.\n"
+    with subprocess.Popen([emberline, *take(2, 3000)], stderr=subprocess.PIPE, text=True) as retry:
+        eventually(lambda: len(field.ask(2, "/v1/commands")) == 2)
+        field.cut_off()
+        assert "another step came first: sector-3 is held by node 1" in retry.communicate()[1] and retry.returncode == 1
+    assert field.ask(2, "/v1/log?subject=sector")[-1]["console"] == 2
+    assert "held by node 1" in cli(*take(2, 3000), code=1).stderr
+    field.restart(1)
+    assert [field.ask(console, "/v1/sectors")[0]["holder"] for console in (1, 2)] == [1, 1]
+
+
 def test_a_step_that_is_retried_at_another_console_counts_only_for_the_first(mesh):
     holder, other = caught_up(mesh.consoles)
     options = {"subject": "sector", "retry_key": str(uuid.uuid4()), "wait": "delivered"}
@@ -123,6 +145,26 @@ def test_a_step_that_is_retried_at_another_console_counts_only_for_the_first(mes
     other.send(TAKE, **options)
     other.send("release sector-3 after 1", subject="sector", wait="delivered")
     assert holders(other) == {"sector-3": holder.id}
+    assert step(other, "take").refusal == (409, "held") and step(holder, "take").status == 200
+
+
+def test_a_console_that_cannot_judge_a_take_neither_lists_the_sector_as_free_nor_grants_it(mesh, cli):
+    late, holder = caught_up(mesh.consoles)
+    taken = step(holder, "take").json["index"]
+    late.kill()
+    shutil.rmtree(late.data)
+    for node in mesh.nodes[1:]:  # so that the take is history, and no longer live traffic
+        node.log(taken)
+        node.stop()
+        node.start()
+    # A console takes that order only while it runs, where it would race with the refill.
+    as_relay = shutil.copytree(late.bundle, mesh.folder / "as-relay")
+    edit_document(as_relay / "node.json", lambda bundle: bundle.update(role="relay"))
+    cli("log", "start-at-present", "--give-up-history", late.id, "--bundle", as_relay, "--data", late.data)
+    late.start()
+    eventually(lambda: late.status()["caught_up"] and late.status()["first_index"] > taken)
+    for answer in late.call("GET", "/v1/sectors"), step(late, "take"):
+        assert answer.status == 503 and "cannot tell who holds" in answer.json["message"]
 
 
 def test_a_successor_names_a_lost_holders_sector_and_then_gives_it_to_one_console(mesh, cli):

@@ -37,10 +37,24 @@ def test_the_table_tells_a_sound_unit_from_a_broken_an_untested_and_a_dead_one(s
     row = base.call("GET", "/v1/nodes", target=untested.id, wait="true").json
     assert (row["condition"], row["wanted"]["action"], len(row["by_topic"])) == ("well", "close", 1)
 
-    passed = cli("test", "--to", "siren-3,relay-7", "--data", base.data, "--timeout", PATIENCE_S, "--json")
+    passed = cli("test", "--to", "siren-3,gate-6", "--topic", "siren", "--data", base.data, "--timeout", PATIENCE_S,
+                 "--json")
     assert table_of(passed) == [{"siren-3": "done"}] and not passed["can_call_off"]
     cli("test", "--to", "siren-4", "--data", base.data, "--timeout", PATIENCE_S, code=1)
-    assert "no unit of" in cli("test", "--to", "relay-7", "--data", base.data, code=2).stderr
+    assert "no unit of" in cli("test", "--to", "gate-6", "--topic", "siren", "--data", base.data, code=2).stderr
+
+
+def test_a_unit_of_unknown_kind_is_tested_too(site, cli):  # noqa: F811
+    base, (_, _, sound, broken) = site.consoles[0], site.units
+    roster = site.folder / "nodes.csv"
+    roster.write_text(roster.read_text().replace("gate-6,town,gate", "gate-6,town,Boom"))
+    cli("provision", roster, "--out", "bundles", "--rename", "--data", base.data)
+    give_test(site, sound, "true")
+    give_test(site, broken, "false")
+    for to in "zone:town", "gate-5,gate-6":
+        run = base.call("POST", "/v1/runs", test=to).json
+        eventually(lambda: table_of(await_run(base, "running", id=run["id"])) == [
+            {"gate-5": "done", "gate-6": "failed"}, {"gate-6": "no report"}])
 
 
 def test_a_test_gives_way_to_a_command_and_undoes_none_that_waits(site, client):  # noqa: F811
@@ -60,7 +74,8 @@ def test_a_test_gives_way_to_a_command_and_undoes_none_that_waits(site, client):
 
 def test_a_phone_tests_a_zone_and_shows_a_low_battery(site, browser):  # noqa: F811
     base, gate = site.consoles[0], site.units[2]
-    for name, attributes in {"mains": {"type": "Mains", "capacity": 1}, "pack": {"type": "Battery", "capacity": 12},
+    for name, attributes in {"mains": {"type": "Mains", "capacity": 1},
+                             "pack": {"type": "Battery", "charge_now": 600_000, "charge_full": 5_000_000},
                              "spare": {"type": "Battery", "capacity": 90}, "broken": {"type": "Battery"},
                              "mouse": {"type": "Battery", "scope": "Device", "capacity": 3}}.items():
         (site.folder / "supplies" / name).mkdir(parents=True)

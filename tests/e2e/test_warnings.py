@@ -62,6 +62,18 @@ def test_an_offer_and_a_seizure_are_warnings_and_an_accept_counts_as_seen(trucks
     eventually(lambda: warnings(second) == ["Seizure of sector-3 (no answer): see the sectors"])
 
 
+def test_a_step_that_counted_for_nothing_is_no_warning_and_one_that_did_hides_no_crews(trucks, cli):  # noqa: F811
+    first, second, _ = trucks
+    first.log(step(second, "take").json["index"])
+    first.send("seize sector-3 from 2 after 0: lost a race", subject="sector", targets=second.id, topic="message",
+               require_proof="true")
+    first.send(LEAVE, topic="message", urgent="true")
+    step(first, "take", "sector-4")
+    second.log(step(first, "offer", "sector-4", to=second.id).json["index"])
+    assert warnings(second) == [LEAVE, "Offer of sector-4: see the sectors"]
+    assert "blank" in cli("warn", " \u00a0", "--data", first.data, code=2).stderr
+
+
 def test_the_page_warns_and_sounds_until_seen(trucks, browser):  # noqa: F811
     base, second, _ = trucks
     open_board(browser, second)

@@ -459,7 +459,13 @@ void Actuator::take_in(std::vector<Pending> commands) {
         state_.commands.push_back(std::move(command));
     }
     std::ranges::sort(state_.commands, {}, &Pending::index);
+    const std::string sounded = remark_in(std::string{state_.last_unsafe.begin(), state_.last_unsafe.end()});
     for (Pending& command : state_.commands) {
+        // What has begun to sound can be called off only by stopping it.
+        if (is_call_off(siren_topic, command.payload) && remark_in(command.payload) == sounded &&
+            !state_.topic.safe.empty()) {
+            command.request.action = state_.topic.safe;
+        }
         command.is_safe = is_safe(command);
         command.was_found = was_found(command) && !command.was_early;
         // Another reader's "done" must neither hasten a move, nor stand for a safe event.
@@ -612,6 +618,7 @@ bool Actuator::try_move(const Pending& command) {
             state_.position = state_.unit == unit ? position : unknown_position;
             return false;
         }
+        state_.last_unsafe.assign(command.payload.begin(), command.payload.end());
     }
     move(command);
     return true;

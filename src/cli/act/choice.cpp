@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/service/command/topics.h"
+
 namespace emberline::act {
 namespace {
 
@@ -227,7 +229,7 @@ Fate fate_of(const Pending& command, const Ruling& ruling, const Later& later, c
 }
 
 void add(Later& later, const Pending& command, const Ruling& ruling, const Fate& fate, const Situation& now) {
-    if (now.once && !command.request.has_topic) {
+    if (now.once && (!command.request.has_topic || is_call_off(siren_topic, command.payload))) {
         return;  // a siren that stays silent is the worse failure
     }
     const bool is_unusable = ruling.kind == Ruling::Kind::unusable;

@@ -73,7 +73,8 @@ void from_json(const Json& json, Pending& command) {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Topic, name, actions, safe, once)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Report, cursor, is_done, reason)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TopicState, topic, unit, boot, cursors, has_gone_back, was_lost, commands,
-                                   outcomes, overtaken, owed, position, moves, incident, timely, begun)
+                                   outcomes, overtaken, owed, position, moves, incident, timely, begun,
+                                   last_unsafe)
 // NOLINTEND(misc-use-internal-linkage)
 
 namespace {
@@ -119,6 +120,7 @@ std::optional<TopicState> parse_topic_state(std::string_view text) {
         state.emplace("overtaken", Json::array());
         state.emplace("moves", 0);
         state.emplace("incident", 0);
+        state.emplace("last_unsafe", Json::array());
         // Topics once shared a command, which was done only if all had done it.
         std::erase_if(state.at("owed").get_ref<Json::array_t&>(), [](const Json& report) {
             return report.at("is_done") == true && !report.value("partners", Json{}).empty();

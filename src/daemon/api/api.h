@@ -66,7 +66,7 @@ private:
     Errands errands_{host_, std::bind_front(&CommandRoutes::submit, &commands_)};
     RunRoutes runs_;
     SectorRoutes sectors_{host_, errands_};
-    Warnings warnings_{host_};
+    Warnings warnings_{host_, sectors_};
     ProofWatch proof_watch_{host_};
     std::vector<Bytes> enclosures_;  // for the next history's record
     std::vector<Route> routes_;

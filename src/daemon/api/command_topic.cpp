@@ -95,6 +95,10 @@ void check_targets(const Submission& submission, std::string_view topic,
             "send it as plain text",
             in_quotes(topic), instruction.fault));
     }
+    if (topic == message_topic &&
+        plain_name(std::string{submission.payload.begin(), submission.payload.end()}).empty()) {
+        throw InputError("this message is blank");
+    }
     for (const NodeId unit : submission.named_units.value_or(submission.targets)) {
         check_named(unit, topic, roster, is_roster_whole);
     }

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "daemon/http/bad_input.h"
+#include "table/text.h"
 
 namespace emberline {
 namespace {
@@ -59,6 +60,11 @@ void Errands::send(const HttpRequest& cause, Errand errand, std::function<void(E
     for (const char* const name : {"given", "giver", "timeout_s"}) {
         const auto [first, last] = cause.query.equal_range(name);
         request.query.insert(first, last);
+    }
+    if (const auto wait = cause.query.find("timeout_s");
+        errand.is_patient && wait != cause.query.end() &&
+        parse_number<double>(wait->second) > expiry_default.count() * host_.config().radio.slowdown) {
+        request.query.emplace("expiry_s", wait->second);
     }
     const auto inner = std::make_shared<InnerExchange>(host_.loop(), std::move(then));
     refusing_bad_input(*inner, [&] { submit_(request, inner); });

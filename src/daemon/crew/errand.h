@@ -9,6 +9,7 @@ namespace emberline {
 struct Errand {
     std::string text;
     std::multimap<std::string, std::string> options;  // of POST /v1/commands
+    bool is_patient = false;  // it is harmless however late, so it does not expire while its client waits
 };
 
 struct ErrandEnd {

@@ -13,6 +13,14 @@ constexpr std::chrono::milliseconds idle_gap = 25ms;
 
 }  // namespace
 
+bool is_signed(const Entry& entry) {
+    return entry.proof.kind == ProofKind::signature || entry.proof.kind == ProofKind::in_pack;
+}
+
+bool may_count_elsewhere(const Entry& entry) {
+    return entry.verdict == Verdict::unknown || (entry.verdict == Verdict::unproven && is_signed(entry));
+}
+
 void KindReader::read(const ExchangePointer& exchange, LogIndex index,
                       const std::function<void(Node&, Instant)>& then) {
     await(exchange, std::max(index, host_.delivered()), WallClock::now(), then);
@@ -82,9 +90,7 @@ void KindReader::take(std::vector<Entry> checked) {
         moved_at_ = WallClock::now();
         if (entry.verdict == Verdict::applies) {
             on_entry_(std::move(entry));
-        } else if (entry.verdict == Verdict::unknown ||
-                   (entry.verdict == Verdict::unproven && entry.proof.kind != ProofKind::none &&
-                    entry.proof.kind != ProofKind::macs)) {
+        } else if (may_count_elsewhere(entry)) {
             doubted_at_ = moved_at_;
         }
     }

@@ -7,6 +7,11 @@
 
 namespace emberline {
 
+// Every console can check a signature. A MAC holds only at its targets.
+[[nodiscard]] bool is_signed(const Entry& entry);
+// Of one that does not apply here: only this node cannot judge or prove it.
+[[nodiscard]] bool may_count_elsewhere(const Entry& entry);
+
 class KindReader {
 public:
     // It takes up to `count_max` of the newest entries at one look. `on_entry` gets those that are proven and

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "core/base/require.h"
 #include "core/base/short_text.h"
 #include "core/service/command/topics.h"
@@ -34,7 +36,7 @@ void add_step(CheckedPlan& checked, const std::string& to, std::string_view word
     const Step step{to, topic, instruction.action, start_s};
     const std::vector<NodeId> units = units_of(step, roster);
     if (units.empty() || targets.units.size() > targets_max) {
-        throw InputError(units.empty() ? "this console's roster has no such zone"
+        throw InputError(units.empty() ? "this console's roster has no " + in_quotes(to)
                                        : fmt::format("a list has at most {} units", targets_max));
     }
     // A unit holds one waiting command of a topic, so the second step would undo the first.
@@ -88,22 +90,24 @@ CheckedPlan plan_test(const std::string& to, const std::vector<std::string>& top
                       const RosterLog& roster) {
     CheckedPlan test{.plan = {.name = "test", .is_test = true}};
     for (const std::string& topic : topics) {
-        // A unit whose kind is vague would owe a report that nothing gives.
-        const std::vector<NodeId> owing = units_of({to, topic}, roster);
-        std::vector<unsigned> ids;
-        for (const NodeId unit : owing) {
-            if (std::ranges::count(topics_of_kind(roster.directory().label_of(unit).kind), topic) > 0) {
-                ids.push_back(fmt::underlying(unit));
-            }
-        }
-        if (!ids.empty()) {
-            add_step(test, ids.size() == owing.size() ? to : fmt::to_string(fmt::join(ids, ",")),
+        // Only its kind excuses a unit. One that is blank or unknown may be anything.
+        const std::vector<NodeId> named = units_of({to, topic}, roster);
+        std::vector<NodeId> owing = named;
+        std::erase_if(owing, [&](NodeId unit) {
+            return !member_owes_report(roster.directory().label_of(unit).kind, topic);
+        });
+        if (!owing.empty()) {
+            add_step(test, owing == named ? to : targets_text(owing),
                      fmt::format("{}{} run", topic, test_ending), 0, roster);
         }
     }
     return !test.units.empty() ? test
                                : throw InputError(fmt::format("no unit of {} has {} in its kind",
                                                               in_quotes(to), fmt::join(topics, " or ")));
+}
+
+std::string targets_text(std::span<const NodeId> units) {
+    return fmt::to_string(fmt::join(units | std::views::transform(fmt::underlying<NodeId>), ","));
 }
 
 std::vector<NodeId> units_of(const Step& step, const RosterLog& roster, LogIndex index) {

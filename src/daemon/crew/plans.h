@@ -21,6 +21,9 @@ struct CheckedPlan {
 [[nodiscard]] CheckedPlan plan_test(const std::string& to, const std::vector<std::string>& topics,
                                     const RosterLog& roster);
 
+// As `send --to` takes them.
+[[nodiscard]] std::string targets_text(std::span<const NodeId> units);
+
 // Those that would have owed a report of the step at that index. Throws InputError for an unknown name.
 [[nodiscard]] std::vector<NodeId> units_of(const Step& step, const RosterLog& roster,
                                            LogIndex index = end_of_log);

@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "bundle/secrets.h"
 #include "core/base/names.h"
@@ -11,6 +12,7 @@
 #include "core/base/short_text.h"
 #include "daemon/api/command_topic.h"
 #include "daemon/api/log_routes.h"
+#include "daemon/host/standing_commands.h"
 #include "daemon/words/instruction.h"
 #include "table/text.h"
 
@@ -20,8 +22,9 @@ namespace {
 constexpr std::uint64_t entries_max = 8192;
 constexpr std::uint64_t listed_default = 5;
 constexpr std::uint64_t listed_max = 16;
-constexpr int tries_max = 64;         // to send the steps that a run lacks
-constexpr std::uint32_t lead_s = 10;  // a command has reached its units by then
+constexpr std::size_t later_max = 64;  // of a unit's commands, to find one of a topic
+constexpr int tries_max = 64;          // to send the steps that a run lacks
+constexpr std::uint32_t lead_s = 10;   // a command has reached its units by then
 
 // Any console can make a try of the same command.
 Errand keyed(std::string text) {
@@ -63,9 +66,36 @@ std::optional<RunId> id_in(const QueryOptions& options) {
     return text ? parse_number<RunId>(*text) : std::nullopt;
 }
 
-RunId required_id(const QueryOptions& options) {
-    const std::optional<RunId> id = id_in(options);
-    return id ? *id : throw InputError("give the run's id");
+// The last command that has stood at the unit in that step's topic since the step was sent, or else the run
+// began. 0 if there is none, and nothing if this console cannot tell.
+std::optional<LogIndex> later_command(const Run& run, std::size_t place, NodeId unit, NodeHost& host,
+                                      Node& node, Instant now) {
+    const LogIndex since = run.sent.contains(place) ? run.sent.at(place).index : run.head.index;
+    auto found = since < host.delivered()
+                     ? StandingCommands{later_max}.search(node, now, unit, {since + 1, host.delivered()})
+                     : StandingCommands::Found{};
+    const LogIndex last = found ? found->last[run.plan.steps[place].topic] : 0;
+    return last > 0 || (found && !found->has_gap) ? std::optional{last} : std::nullopt;
+}
+
+struct Choice {
+    std::optional<RunId> id;
+    std::optional<std::string> name;
+
+    // A test only if it is named.
+    bool operator()(const Run& run) const {
+        return id.value_or(run.id) == run.id &&
+               (name ? plain_name(*name) == run.plan.name : id || !run.plan.is_test);
+    }
+};
+
+LogIndex last_index(const std::vector<ErrandEnd>& ends) {
+    return ends.empty() ? 0 : std::ranges::max_element(ends, {}, &ErrandEnd::index)->index;
+}
+
+HttpResponse no_such_run() {
+    return error_response(HttpStatus::not_found, "not_found",
+                          "this console's log has no such run in the present incident");
 }
 
 }  // namespace
@@ -103,17 +133,21 @@ void RunRoutes::list(const HttpRequest& request, const ExchangePointer& exchange
     if (auto refusal = refusal_until_caught_up(host_.node(), options)) {
         return exchange->reply(std::move(*refusal));
     }
-    // Tests must not push out a plan that may have to be called off.
-    const auto is_wanted = [this, id = id_in(options), name = options.text("plan")](const Run& run) {
-        return id || name ? id.value_or(run.id) == run.id && (!name || plain_name(*name) == run.plan.name)
-                          : !run.plan.is_test || &run == &runs_.newest_first().front();
-    };
+    const Choice choice{id_in(options), options.text("plan")};
     const std::uint64_t limit =
         std::min(options.whole_number("limit", 1).value_or(listed_default), listed_max);
-    reader_.read(exchange, 0, [=, this](Node&, Instant) {
+    reader_.read(exchange, 0, [=, this, is_limited = options.text("limit").has_value()](Node&, Instant now) {
+        // Neither tests nor newer runs may push out a plan that may have to be called off.
+        const auto waits = [&](const auto& each) {
+            return !is_limited && table_.is_early(each.second, now) && table_.is_open(each.second);
+        };
         std::deque<Run> runs;
-        std::ranges::copy_if(runs_.newest_first(), std::back_inserter(runs),
-                             [&](const Run& run) { return runs.size() < limit && is_wanted(run); });
+        for (const Run& run : runs_.newest_first()) {
+            const bool is_last = &run == &runs_.newest_first().front() && !choice.id && !choice.name;
+            if (is_last || (choice(run) && (runs.size() < limit || std::ranges::any_of(run.sent, waits)))) {
+                runs.push_back(run);
+            }
+        }
         add_tables(exchange, std::move(runs), "");
     });
 }
@@ -197,52 +231,67 @@ void RunRoutes::start(const HttpRequest& request, const ExchangePointer& exchang
     }
     errands_.send_all(request, std::move(errands), [=, this](std::vector<ErrandEnd> ends) {
         if (ends.front().refusal) {
-            exchange->reply(std::move(*ends.front().refusal));
-        } else if (is_first_try) {
-            answer(exchange, id, ends);
-        } else {
-            send_next_step(request, exchange, id, ends.front().index, tries_max);
+            return exchange->reply(std::move(*ends.front().refusal));
         }
+        const LogIndex last = last_index(ends);
+        with_run(exchange, id, last, [=, this](const Run& run, Node&, Instant now) {
+            if (run.plan != checked.plan) {
+                exchange->reply(error_response(
+                    HttpStatus::conflict, "key_reused",
+                    fmt::format("run {} has other steps; to start a new one, give no id", id)));
+            } else if (is_first_try) {
+                exchange->reply({.body = to_line(table_.document(run, now))});
+            } else {
+                send_next_step(request, exchange, id, last, tries_max);
+            }
+        });
     });
 }
 
 void RunRoutes::with_run(const ExchangePointer& exchange, RunId id, LogIndex index,
-                         std::function<void(const Run&, Instant)> then) {
-    reader_.read(exchange, index, [=, this, then = std::move(then)](Node&, Instant now) {
+                         std::function<void(const Run&, Node&, Instant)> then) {
+    reader_.read(exchange, index, [=, this, then = std::move(then)](Node& node, Instant now) {
         const Run* const run = runs_.find(id);
         if (run == nullptr) {
-            return exchange->reply(
-                error_response(HttpStatus::not_found, "not_found",
-                               fmt::format("this console's log has no run {} in the present incident", id)));
+            return exchange->reply(no_such_run());
         }
         table_.refresh(*run);
-        then(*run, now);
-    });
-}
-
-void RunRoutes::answer(const ExchangePointer& exchange, RunId id, const std::vector<ErrandEnd>& ends) {
-    const LogIndex last = ends.empty() ? 0 : std::ranges::max(ends, {}, &ErrandEnd::index).index;
-    with_run(exchange, id, last, [=, this](const Run& run, Instant now) {
-        exchange->reply({.body = to_line(table_.document(run, now))});
+        then(*run, node, now);
     });
 }
 
 void RunRoutes::finish(const HttpRequest& request, const ExchangePointer& exchange) {
-    const RunId id = required_id(QueryOptions{request, {"id", "given", "giver", "timeout_s"}});
-    send_next_step(request, exchange, id, 0, tries_max);
+    const std::optional<RunId> id = id_in(QueryOptions{request, {"id", "given", "giver", "timeout_s"}});
+    send_next_step(request, exchange, id ? *id : throw InputError("give the run's id"), 0, tries_max);
 }
 
 // The condition overrides the step if its first try, another console's or a call-off gets into the log before
 // it. A first try that comes after it was given earlier, and is superseded.
 void RunRoutes::send_next_step(const HttpRequest& request, const ExchangePointer& exchange, RunId id,
                                LogIndex index, int tries) {
-    with_run(exchange, id, index, [=, this](const Run& run, Instant now) {
+    with_run(exchange, id, index, [=, this](const Run& run, Node& node, Instant now) {
+        // A step is as old as its run, so it must undo nothing that has been given since.
+        std::string barred;
+        const auto may_go = [&](std::size_t place) {
+            const std::vector<NodeId> units = units_of(run.plan.steps[place], node.roster());
+            const auto unit = std::ranges::find_if(
+                units, [&](NodeId each) { return later_command(run, place, each, host_, node, now) != 0; });
+            if (unit != units.end()) {
+                barred += fmt::format("step {} is not sent, since it may undo a later command to {}; ",
+                                      place + 1, node.roster().directory().name_of(*unit));
+            }
+            return unit == units.end();
+        };
+        const std::size_t end = run.call_offs.empty() && tries > 0 ? run.plan.steps.size() : 0;
         std::size_t place = 0;
-        while (run.sent.contains(place)) {
+        while (place < end && (run.sent.contains(place) || !may_go(place))) {
             ++place;
         }
-        if (place == run.plan.steps.size() || !run.call_offs.empty() || tries == 0) {
-            return answer(exchange, id, {});
+        if (place == end) {
+            return exchange->reply(
+                barred.empty() ? HttpResponse{.body = to_line(table_.document(run, now))}
+                               : error_response(HttpStatus::conflict, "overtaken",
+                                                printable(barred) + "send what is still wanted yourself"));
         }
         if (!reader_.is_whole()) {
             throw InputError("this console lacks a part of the log, which may have the step; use another");
@@ -260,44 +309,91 @@ void RunRoutes::send_next_step(const HttpRequest& request, const ExchangePointer
         errand.options.erase("retry_key");
         const LogIndex since = reader_.through();
         errand.options.emplace("if_quiet_since", std::to_string(since));
-        errands_.send(request, std::move(errand), [=, this](const ErrandEnd& end) {
-            if (end.index > since && end.error != "revoked" && end.error != "in_doubt") {
-                send_next_step(request, exchange, id, end.index, tries - 1);
+        errands_.send(request, std::move(errand), [=, this](const ErrandEnd& sent) {
+            if (sent.index > since && sent.error != "revoked" && sent.error != "in_doubt") {
+                send_next_step(request, exchange, id, sent.index, tries - 1);
             } else {
-                exchange->reply(end.refusal.value_or(
+                exchange->reply(sent.refusal.value_or(
                     error_response(HttpStatus::timed_out, "timed_out", "a step is still on its way")));
             }
         });
     });
 }
 
+// It acts at once on the last run that this console knows. But a later one may be beyond a cut, or in this
+// console's own queue. So it logs a note too, and answers by the log up to that.
 void RunRoutes::call_off(const HttpRequest& request, const ExchangePointer& exchange) {
-    const RunId id = required_id(QueryOptions{request, {"id", "given", "giver", "timeout_s"}});
-    with_run(exchange, id, 0, [=, this](const Run& run, Instant) {
+    const QueryOptions options{request, {"id", "plan", "given", "giver", "timeout_s"}};
+    const Choice choice{id_in(options), options.text("plan")};
+    const auto answer = [=, this](LogIndex known, Node&, Instant now) {
+        const auto last = std::ranges::find_if(runs_.newest_first(), choice);
+        if (last == runs_.newest_first().end()) {
+            return exchange->reply(no_such_run());
+        }
+        table_.refresh(*last);
+        exchange->reply(
+            last->head.index <= known
+                ? HttpResponse{.body = to_line(table_.document(*last, now))}
+                : error_response(HttpStatus::conflict, "overtaken",
+                                 fmt::format("{}, run {}, is NOT called off, since this console has only now "
+                                             "heard of it; to call it off, ask again",
+                                             printable(last->plan.name), last->id)));
+    };
+    reader_.read(exchange, 0, [=, this](Node& node, Instant now) {
+        const std::deque<Run>& runs = runs_.newest_first();
+        const auto last = std::ranges::find_if(runs, choice);
+        const auto is_open = [this](const auto& each) { return table_.is_open(each.second); };
         std::vector<Errand> errands;
-        for (std::size_t place = 0; place < run.plan.steps.size(); ++place) {
-            const Step step = call_off_for(run.plan.steps[place]);
-            const std::vector<NodeId> units = table_.to_call_off(run, place);
-            // By their ids, since a unit that has left the zone still holds the step.
-            for (std::size_t first = 0; first < units.size(); first += targets_max) {
-                std::vector<unsigned> ids;
-                std::ranges::transform(
-                    std::span{units}.subspan(first, std::min(targets_max, units.size() - first)),
-                    std::back_inserter(ids), fmt::underlying<NodeId>);
-                errands.push_back({step_text(id, place, step),
-                                   {{"targets", fmt::to_string(fmt::join(ids, ","))},
-                                    {"topic", step.topic},
-                                    {"subject", std::string{run_subject}},
-                                    {"urgent", "true"}}});
+        // Two crews may each have started the plan, and a gate holds both their steps.
+        for (const Run& run : std::ranges::subrange{last, runs.end()} | std::views::reverse) {
+            if (&run == &*last ||
+                (choice(run) && run.plan.name == last->plan.name &&
+                 (run.sent.size() < run.plan.steps.size() || std::ranges::any_of(run.sent, is_open)))) {
+                add_call_offs(run, node, now, errands);
             }
         }
-        errands_.send_all(request, std::move(errands), [=, this](std::vector<ErrandEnd> ends) {
-            const auto lost =
-                std::ranges::find_if(ends, [](const ErrandEnd& end) { return end.refusal.has_value(); });
-            lost != ends.end() ? exchange->reply(std::move(lost->refusal.value()))
-                               : answer(exchange, id, ends);
-        });
+        if (!choice.id) {
+            errands.push_back({std::string{call_off_action},
+                               {{"subject", std::string{run_subject}}, {"wait", "delivered"}},
+                               true});
+        }
+        errands_.send_all(
+            request, std::move(errands), [=, this, known = reader_.through()](std::vector<ErrandEnd> ends) {
+                const auto lost =
+                    std::ranges::find_if(ends, [](const ErrandEnd& end) { return end.refusal.has_value(); });
+                lost != ends.end() ? exchange->reply(std::move(lost->refusal.value()))
+                                   : reader_.read(exchange, last_index(ends), std::bind_front(answer, known));
+            });
     });
+}
+
+void RunRoutes::add_call_offs(const Run& run, Node& node, Instant now, std::vector<Errand>& errands) {
+    table_.refresh(run);
+    for (std::size_t place = 0; const Step& step : run.plan.steps) {
+        // "stop" would end a later command too, so a siren that has one is told what is called off.
+        std::map<std::string_view, std::vector<NodeId>> by_action;
+        for (const NodeId unit : table_.to_call_off(run, place)) {
+            const LogIndex later =
+                step.sounds() ? later_command(run, place, unit, host_, node, now).value_or(0) : 0;
+            const bool is_own = std::ranges::any_of(run.call_offs, [&](const auto& each) {
+                return each.second.index == later && instruction_of(each.second).action == "stop";
+            });
+            by_action[step.sounds() && (later == 0 || is_own) ? "stop" : call_off_action].push_back(unit);
+        }
+        // By their ids, since a unit that has left the zone still holds the step.
+        for (const auto& [action, units] : by_action) {
+            for (std::size_t first = 0; first < units.size(); first += targets_max) {
+                errands.push_back(
+                    {step_text(run.id, place, {.topic = step.topic, .action = std::string{action}}),
+                     {{"targets", targets_text(std::span{units}.subspan(
+                                      first, std::min(targets_max, units.size() - first)))},
+                      {"topic", step.topic},
+                      {"subject", std::string{run_subject}},
+                      {"urgent", "true"}}});
+            }
+        }
+        ++place;
+    }
 }
 
 }  // namespace emberline

@@ -24,10 +24,10 @@ private:
     [[nodiscard]] CheckedPlan chosen_plan(const QueryOptions& options) const;
     // Once the log has `index`. Refuses the request if there is no such run.
     void with_run(const ExchangePointer& exchange, RunId id, LogIndex index,
-                  std::function<void(const Run&, Instant)> then);
-    void answer(const ExchangePointer& exchange, RunId id, const std::vector<ErrandEnd>& ends);
+                  std::function<void(const Run&, Node&, Instant)> then);
     void send_next_step(const HttpRequest& request, const ExchangePointer& exchange, RunId id, LogIndex index,
                         int tries);
+    void add_call_offs(const Run& run, Node& node, Instant now, std::vector<Errand>& errands);
     void add_tables(const ExchangePointer& exchange, std::deque<Run> runs, std::string lines);
     void seek_receipts(const Run& run, Node& node, Instant now);
 

@@ -56,13 +56,13 @@ Document time_or_null(std::optional<DayTime> time) {
     return text_or_null(time ? utc_text(*time) : "");
 }
 
-}  // namespace
-
-Step call_off_for(const Step& step) {
-    return {
-        .topic = step.topic,
-        .action = std::string{step.topic == siren_topic && step.action != "stop" ? "stop" : call_off_action}};
+Duration start_of(const Entry& entry) {
+    const double start_s = start_for(instruction_of(entry), no_node, "").value_or(0);
+    return std::chrono::round<Duration>(
+        std::chrono::duration<double>{std::min<double>(start_s, start_max_s)});
 }
+
+}  // namespace
 
 void RunTable::Cell::learn(ReceiptState news, const std::string& its_reason) {
     receipt = std::max(receipt, news);
@@ -134,8 +134,12 @@ bool RunTable::is_open(const Entry& entry) {
                                [](const auto& cell) { return cell.second.receipt < ReceiptState::done; });
 }
 
+bool RunTable::is_early(const Entry& entry, Instant now) const {
+    return host_.freshness(now, entry).since_stamp.value_or(Duration::max()) < start_of(entry);
+}
+
 std::vector<NodeId> RunTable::to_call_off(const Run& run, std::size_t place) {
-    const bool lasts = call_off_for(run.plan.steps.at(place)).action != call_off_action;
+    const bool lasts = run.plan.steps.at(place).sounds();
     Cells cells = run.plan.is_test ? Cells{} : cells_of(run, place);
     std::erase_if(cells, [&](const auto& each) {
         const ReceiptState receipt = each.second.receipt;
@@ -154,23 +158,18 @@ std::vector<NodeId> RunTable::to_call_off(const Run& run, std::size_t place) {
 Document RunTable::row(const Step& step, const Entry* entry, const Cells& cells, bool is_called_off,
                        Instant now) const {
     std::optional<DayTime> starts;
-    bool is_early = false;
-    if (entry != nullptr) {
-        const double start_s = start_for(instruction_of(*entry), no_node, "").value_or(0);
-        const auto start = std::chrono::round<Duration>(
-            std::chrono::duration<double>{std::min<double>(start_s, start_max_s)});
-        is_early = host_.freshness(now, *entry).since_stamp.value_or(start) < start;
-        if (const std::optional<DayClock::Date> date = logbook_.date_of(*entry)) {
-            starts = date->time + std::chrono::round<DayTime::duration>(host_.on_machine_clock(start) *
-                                                                        host_.config().radio.slowdown);
-        }
+    if (const std::optional<DayClock::Date> date =
+            entry != nullptr ? logbook_.date_of(*entry) : std::nullopt) {
+        starts = date->time + std::chrono::round<DayTime::duration>(host_.on_machine_clock(start_of(*entry)) *
+                                                                    host_.config().radio.slowdown);
     }
+    const bool waits = entry != nullptr && is_early(*entry, now);
     const Progress if_unsent = is_called_off ? Progress::called_off : Progress::not_sent;
     std::map<Progress, std::size_t> counts;
     Document units = Document::array();
     for (const auto& [unit, cell] : cells) {
         const Progress progress =
-            entry != nullptr ? progress_of(cell.receipt, cell.reason, is_early, is_called_off) : if_unsent;
+            entry != nullptr ? progress_of(cell.receipt, cell.reason, waits, is_called_off) : if_unsent;
         ++counts[progress];
         units.push_back({{"node", unit},
                          {"name", text_or_null(host_.node().roster().name_at(
@@ -206,8 +205,7 @@ Document RunTable::document(const Run& run, Instant now) {
         ++place;
     }
     for (const auto& [place, entry] : run.call_offs) {
-        Step step = call_off_for(run.plan.steps.at(place));
-        step.to = run.plan.steps.at(place).to;
+        const Step step{run.plan.steps.at(place).to, entry.topic, instruction_of(entry).action};
         call_offs.push_back(row(step, &entry, cells_of(entry), false, now));
     }
     const auto is_awaited = [this](const auto& each) { return is_open(each.second); };

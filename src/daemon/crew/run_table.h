@@ -19,6 +19,7 @@ public:
     void refresh(const Run& run);
     // Whether a unit may yet report on it.
     [[nodiscard]] bool is_open(const Entry& entry);
+    [[nodiscard]] bool is_early(const Entry& entry, Instant now) const;
     // The units that may yet carry the step out, or still sound, and have not confirmed a call-off.
     [[nodiscard]] std::vector<NodeId> to_call_off(const Run& run, std::size_t place);
 
@@ -43,8 +44,5 @@ private:
     std::map<LogHash, Cells> known_;
     std::deque<LogHash> oldest_first_;
 };
-
-// What calls the step off.
-[[nodiscard]] Step call_off_for(const Step& step);
 
 }  // namespace emberline

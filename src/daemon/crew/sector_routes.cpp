@@ -20,10 +20,13 @@ constexpr std::size_t reason_bytes_max = 200;
 
 SectorStep read_step(const QueryOptions& options, const NodeHost& host) {
     const std::optional<std::size_t> verb = options.choice("step", sector_verb_names);
+    const std::string typed = options.text("sector").value_or("");
+    // Two names that look alike must not be two sectors.
     SectorStep step{.verb = static_cast<SectorVerb>(verb.value_or(0)),
-                    .sector = subject_name(options.text("sector").value_or("")),
+                    .sector = subject_name(name_skeleton(typed)),
                     .reason = printable(trimmed(options.text("reason").value_or("")))};
-    if (!verb || step.sector.empty() || short_text_fault(step.sector)) {
+    if (!verb || step.sector.empty() || short_text_fault(subject_name(typed)) ||
+        short_text_fault(step.sector)) {
         throw InputError("give a step, and a sector's name of up to 32 bytes");
     }
     if ((step.verb == SectorVerb::seize) == step.reason.empty() || step.reason.size() > reason_bytes_max) {
@@ -62,6 +65,13 @@ void SectorRoutes::with_sectors(const ExchangePointer& exchange, LogIndex index,
                                  HttpStatus::unavailable, "refilling",
                                  "this console lacks a part of the incident's log, or cannot judge "
                                  "it, so it cannot tell who holds a sector"));
+    });
+}
+
+void SectorRoutes::read(const ExchangePointer& exchange,
+                        const std::function<void(const Sectors*, Node&, Instant)>& then) {
+    reader_.read(exchange, 0, [=, this](Node& node, Instant now) {
+        then(reader_.is_whole() ? &sectors_ : nullptr, node, now);
     });
 }
 
@@ -119,7 +129,7 @@ void SectorRoutes::change(const HttpRequest& request, const ExchangePointer& exc
 
 // It is also a message to the other console, whose crew must hear of it.
 void SectorRoutes::send(const HttpRequest& request, const ExchangePointer& exchange, const SectorStep& step) {
-    Errand errand{step.text(), {{"subject", std::string{sector_subject}}}};
+    Errand errand{step.text(), {{"subject", std::string{sector_subject}}}, true};
     if (const RosterLog& roster = host_.node().roster();
         roster.lists(step.other) &&
         member_owes_report(roster.directory().label_of(step.other).kind, message_topic)) {

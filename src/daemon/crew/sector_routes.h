@@ -13,6 +13,9 @@ public:
 
     void list(const HttpRequest& request, const ExchangePointer& exchange);
     void change(const HttpRequest& request, const ExchangePointer& exchange);
+    // Gives those as they are now. Nothing if this console lacks a step.
+    void read(const ExchangePointer& exchange,
+              const std::function<void(const Sectors*, Node&, Instant)>& then);
 
 private:
     // Once the log has `index`. Refuses the request unless this console has every step up to there.

@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "core/base/names.h"
+#include "daemon/crew/kind_reader.h"
 
 namespace emberline {
 
@@ -28,9 +29,8 @@ std::optional<SectorStep> sector_step_in(const Entry& entry) {
     std::getline((words >> step.after).ignore(2), step.reason, '\0');
     step.verb = from_name<SectorVerb>(verb, sector_verb_names).value_or(SectorVerb{});
     step.other = NodeId{other};
-    // A MAC holds only at its targets.
-    const bool is_signed = entry.proof.kind == ProofKind::signature || entry.proof.kind == ProofKind::in_pack;
-    const bool counts = entry.subject == sector_subject && entry.verdict == Verdict::applies && is_signed;
+    const bool counts =
+        entry.subject == sector_subject && entry.verdict == Verdict::applies && is_signed(entry);
     return counts && step.text() == text ? std::optional{step} : std::nullopt;
 }
 
@@ -70,6 +70,7 @@ void Sectors::add(const Entry& entry) {
     Sector sector = step ? find(step->sector) : Sector{};
     if (!step || step->after < std::max(sector.index, incident_) || step->after >= entry.index ||
         !sector.allows(*step, entry.console)) {
+        dropped_.insert(entry.index);
         return;
     }
     const NodeId holder = step->verb == SectorVerb::release ? no_node : entry.console;

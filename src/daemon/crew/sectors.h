@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "core/entry/entry.h"
 #include "core/port/directory.h"
@@ -50,12 +51,14 @@ public:
 
     // Takes the incident's entries in order.
     void add(const Entry& entry);
+    [[nodiscard]] bool has_dropped(LogIndex step) const { return dropped_.contains(step); }
     [[nodiscard]] Sector find(const std::string& name) const;
     [[nodiscard]] const std::map<std::string, Sector>& all() const { return sectors_; }
 
 private:
     LogIndex incident_;
     std::map<std::string, Sector> sectors_;
+    std::set<LogIndex> dropped_;
 };
 
 }  // namespace emberline

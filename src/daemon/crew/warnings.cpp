@@ -7,7 +7,6 @@
 #include "core/service/receipt/receipt_sheet.h"
 #include "daemon/api/documents.h"
 #include "daemon/api/query_options.h"
-#include "daemon/crew/sectors.h"
 #include "table/text.h"
 
 namespace emberline {
@@ -16,7 +15,7 @@ namespace {
 constexpr std::uint64_t entries_max = 4096;  // a console may be in a zone that has had a million commands
 constexpr std::size_t messages_kept = outcomes_kept_max / 2;  // the node remembers its reports on so many
 
-// The step may not have counted, and others may have followed it.
+// Other steps may have followed it.
 std::string words_of(const Entry& entry) {
     const std::optional<SectorStep> step = sector_step_in(entry);
     if (!step) {
@@ -29,8 +28,9 @@ std::string words_of(const Entry& entry) {
 
 }  // namespace
 
-Warnings::Warnings(NodeHost& host)
+Warnings::Warnings(NodeHost& host, SectorRoutes& sectors)
     : host_(host),
+      sectors_(sectors),
       reader_(
           host, {.unit = host.config().id}, entries_max, [this](LogIndex) { messages_.clear(); },
           std::bind_front(&Warnings::add, this)) {}
@@ -46,18 +46,33 @@ void Warnings::add(Entry entry) {
 void Warnings::list(const HttpRequest& request, const ExchangePointer& exchange) {
     const QueryOptions none{request, {}};
     reader_.read(exchange, 0, [this, exchange](Node& node, Instant now) {
-        std::string lines;
-        for (const Entry& entry : messages_) {
-            if (!node.reported_outcome(entry.index)) {
-                lines += to_line({{"cursor", cursor_text({host_.config().mesh, entry.index, entry.hash})},
-                                  {"console", entry.console},
-                                  {"from", printable(node.roster().directory().name_of(entry.console))},
-                                  {"text", words_of(entry)},
-                                  {"age_min_s", seconds_or_null(host_.freshness(now, entry).age_min)}});
-            }
-        }
-        exchange->reply({.content_type = json_lines_type, .body = lines});
+        const auto answer = [this, exchange](const Sectors* sectors, Node& then, Instant at) {
+            exchange->reply({.content_type = json_lines_type, .body = lines(sectors, then, at)});
+        };
+        const auto is_unseen_step = [&](const Entry& entry) {
+            return entry.subject == sector_subject && !node.reported_outcome(entry.index);
+        };
+        std::ranges::any_of(messages_, is_unseen_step) ? sectors_.read(exchange, answer)
+                                                       : answer(nullptr, node, now);
     });
+}
+
+// A step that counted for nothing warns of nothing. The urgent come first, since the banner has room for one.
+std::string Warnings::lines(const Sectors* sectors, Node& node, Instant now) const {
+    std::string urgent;
+    std::string routine;
+    for (const Entry& entry : messages_) {
+        if (!node.reported_outcome(entry.index) &&
+            (sectors == nullptr || !sectors->has_dropped(entry.index))) {
+            (entry.urgent ? urgent : routine) +=
+                to_line({{"cursor", cursor_text({host_.config().mesh, entry.index, entry.hash})},
+                         {"console", entry.console},
+                         {"from", printable(node.roster().directory().name_of(entry.console))},
+                         {"text", words_of(entry)},
+                         {"age_min_s", seconds_or_null(host_.freshness(now, entry).age_min)}});
+        }
+    }
+    return urgent + routine;
 }
 
 }  // namespace emberline

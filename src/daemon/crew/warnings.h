@@ -2,21 +2,23 @@
 
 #include <deque>
 
-#include "daemon/crew/kind_reader.h"
+#include "daemon/crew/sector_routes.h"
 
 namespace emberline {
 
 // /v1/warnings: the messages to this console that it has not reported on. To press Seen is to report "done".
 class Warnings {
 public:
-    explicit Warnings(NodeHost& host);
+    Warnings(NodeHost& host, SectorRoutes& sectors);
 
     void list(const HttpRequest& request, const ExchangePointer& exchange);
 
 private:
     void add(Entry entry);
+    [[nodiscard]] std::string lines(const Sectors* sectors, Node& node, Instant now) const;
 
     NodeHost& host_;
+    SectorRoutes& sectors_;
     std::deque<Entry> messages_;
     KindReader reader_;
 };

@@ -20,6 +20,8 @@ public:
     explicit StandingCommands(std::size_t entries_max) : entries_max_(entries_max) {}
 
     [[nodiscard]] const Found& find(Node& node, Instant now, NodeId unit, LogIndex delivered);
+    // The same within a range, afresh. Nothing if the log cannot be read.
+    [[nodiscard]] std::optional<Found> search(Node& node, Instant now, NodeId unit, IndexRange range);
     // Takes what find() gave, with its proof checked. False if nobody acts on it, so find() will pass it
     // over.
     [[nodiscard]] bool stands(NodeId unit, const Entry& checked);
@@ -31,9 +33,6 @@ private:
         LogPosition through;
         Found found;
     };
-
-    // Nothing if the log cannot be read.
-    [[nodiscard]] std::optional<Found> search(Node& node, Instant now, NodeId unit, IndexRange range);
 
     std::size_t entries_max_;
     std::map<NodeId, Memory> memories_;

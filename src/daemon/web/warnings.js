@@ -6,14 +6,14 @@ import { sendNew } from "./rows.js";
 const RING_GAP_MS = 1500;
 const RING_S = 0.5;
 
-let warnings = []; // newest first
+let warnings = []; // the urgent first, and then the newest
 let audio = null; // a browser allows none before the first tap
 
 export async function refreshWarnings() {
   warnings = await call("v1/warnings");
 }
 
-export const warningHeadline = () => warnings.length > 0 && ["bad", ...factsOf([warnings[0].text, warnings[0].from])];
+export const warningHeadline = () => warnings.length > 0 && ["bad", ...factsOf([warnings[0].text, warnings[0].from, warnings.length > 1 && `and ${warnings.length - 1} more`])];
 
 export function showWarnings(status) {
   byId("warnings").hidden = warnings.length === 0;

@@ -228,10 +228,6 @@ Instruction instruction_of(const Entry& entry) {
     return read_instruction(entry.payload, topic_in(entry.payload, reads_as_one));
 }
 
-std::string remark_in(std::string_view text) {
-    return std::string{text.substr(std::min(text.find(": "), text.size()))};
-}
-
 std::optional<double> start_for(const Instruction& instruction, NodeId id, std::string_view name) {
     std::set<std::string> own{std::to_string(fmt::underlying(id)), plain_name(name)};
     std::erase_if(own, [&](const std::string& each) { return !instruction.start_s.contains(each); });

@@ -7,13 +7,11 @@
 #include <functional>
 #include <map>
 
-#include "core/entry/entry.h"
+#include "core/service/command/topics.h"
 
 namespace emberline {
 
 inline constexpr std::string_view all_other_units = "*";  // in place of a unit's name, in start times
-// In any topic, this moves nothing. A unit drops the earlier commands with its remark that it still holds.
-inline constexpr std::string_view call_off_action = "call-off";
 
 struct Instruction {
     std::string topic;   // empty for none
@@ -34,9 +32,6 @@ struct Instruction {
 [[nodiscard]] Instruction read_instruction(ByteView payload, std::string_view topic);
 // An entry of an earlier release has no topic but in its words.
 [[nodiscard]] Instruction instruction_of(const Entry& entry);
-
-// From the colon on; empty if it has none.
-[[nodiscard]] std::string remark_in(std::string_view text);
 
 // Nothing if it gives that unit no time, or two. `name` may be empty.
 [[nodiscard]] std::optional<double> start_for(const Instruction& instruction, NodeId id,

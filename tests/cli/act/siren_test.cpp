@@ -37,6 +37,41 @@ TEST_F(Siren, TakesOnlyItsOwnTimeHoweverItsNameIsSpelled) {
     }
 }
 
+TEST_F(Siren, ACallOffStopsWhatItHasSoundedLastAndDropsNoOtherCommand) {
+    add("sound: run 7 step 1");
+    step();
+    add("sound *=600: run 8 step 1");
+    step();
+    restart();
+    add("siren call-off: run 6 step 1");
+    step();
+    EXPECT_EQ(moves, Words{"sound"});
+    add("siren call-off: run 7 step 1");
+    step_at({1, 2});
+    EXPECT_EQ(moves, (Words{"sound", "stop"}));
+    status["mesh_time"] = 600;
+    step_at({590, 591});
+    add("siren call-off: run 7 step 1");
+    step_at({592, 593});
+    EXPECT_EQ(moves, (Words{"sound", "stop", "sound"}));
+    EXPECT_EQ(reports, (Words{"1 done", "3 done", "4 done", "2 done", "5 done"}));
+}
+
+TEST_F(Siren, ACallOffCutsItsSoundShort) {
+    keeps_moving = [&] {
+        if (++now_s == 10) {
+            add("sound *=600: run 8 step 1");
+            add("siren call-off: run 7 step 1");
+        }
+        return moves.size() == 1 && now_s < 180;
+    };
+    add("sound: run 7 step 1");
+    step();
+    step();
+    EXPECT_LT(now_s, 20);
+    EXPECT_EQ(std::pair(moves, reports), std::pair(Words{"sound", "stop"}, Words{"1 done", "3 done"}));
+}
+
 TEST_F(Siren, IsDoneWhileItSoundsAndALaterFailureIsAnEvent) {
     program_failure = "program ended with 1";
     keeps_moving = [&] {

@@ -7,6 +7,7 @@
 
 #include "core/entry/admin_record.h"
 #include "core/entry/try_tag.h"
+#include "core/service/command/topics.h"
 
 namespace emberline {
 
@@ -31,6 +32,16 @@ bool are_tries_of_one(const Entry& entry, const Entry& other) {
 
 bool may_apply(const Entry& entry) {
     return entry.verdict == Verdict::applies || entry.verdict == Verdict::unknown;
+}
+
+// A call-off asks for no position, so it stands in the way of nothing but what it calls off.
+bool contends_with(const Entry& entry, const Entry& other) {
+    if (other.topic != entry.topic) {
+        return false;
+    }
+    const std::string text{other.payload.begin(), other.payload.end()};
+    return !is_call_off(other.topic, text) ||
+           remark_in(text) == remark_in(std::string{entry.payload.begin(), entry.payload.end()});
 }
 
 }  // namespace
@@ -173,7 +184,7 @@ private:
                 other = Entry{.index = index, .stamp = stamp, .span = Span{stamp, stamp}, .urgent = true};
             }
             const bool is_of_topic =
-                can_supersede(*other) && (is_incident(*other) || other->topic == entry.topic);
+                can_supersede(*other) && (is_incident(*other) || contends_with(entry, *other));
             if (!is_of_topic || !may_apply(*other) || may_follow(entry, *other)) {
                 continue;
             }

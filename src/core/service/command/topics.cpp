@@ -46,6 +46,14 @@ bool is_known(std::string_view kind) {
 
 }  // namespace
 
+bool is_call_off(std::string_view topic, std::string_view text) {
+    return text.starts_with(std::string{topic} + ' ' + std::string{call_off_action} + ": ");
+}
+
+std::string remark_in(std::string_view text) {
+    return std::string{text.substr(std::min(text.find(": "), text.size()))};
+}
+
 std::string topic_of_word(std::string_view word) {
     const std::string plain = plain_name(word);
     const KnownWord* const known = meaning_of(plain);

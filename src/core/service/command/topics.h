@@ -7,6 +7,13 @@ namespace emberline {
 
 // A silent test has the topic that it tests with this ending, so it undoes no command there.
 inline constexpr std::string_view test_ending = "-test";
+// In any topic, this moves nothing. A unit drops the earlier commands with its remark that it still holds.
+inline constexpr std::string_view call_off_action = "call-off";
+
+// Whether the command is just "TOPIC call-off: remark". The core reads no other words.
+[[nodiscard]] bool is_call_off(std::string_view topic, std::string_view text);
+// From the colon on; empty if it has none.
+[[nodiscard]] std::string remark_in(std::string_view text);
 
 // A "barrier" and a "door" are gates, and a "horn" is a siren. Any other word is its own topic.
 [[nodiscard]] std::string topic_of_word(std::string_view word);

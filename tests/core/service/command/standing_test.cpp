@@ -112,6 +112,17 @@ TEST_F(Supersession, AnOlderCommandIsSupersededOnlyAtTheUnitsOfALaterOneInItsTop
     EXPECT_THAT(older.superseded_by, ElementsAre(1));
 }
 
+TEST_F(Supersession, ACallOffSupersedesOnlyWhatHasItsRemark) {
+    const auto urgent = [](std::string_view text) {
+        return Entry{.payload = {text.begin(), text.end()}, .urgent = true};
+    };
+    past.add(given(500, 500, 510, urgent("gate call-off: run 7 step 1")));
+    EXPECT_FALSE(stands(given(100, 100, 600, urgent("gate open *=30: run 7 step 1"))));
+    EXPECT_TRUE(stands(given(200, 200, 600, urgent("gate close: run 8 step 1"))));
+    EXPECT_TRUE(stands(given(300, 300, 600, urgent("close"))));
+    EXPECT_FALSE(stands(given(250, 250, 600, urgent("open"))));
+}
+
 TEST_F(Supersession, SpansSixteenTicksApartAreInDoubtAndTheSecondInTheLogLoses) {
     past.add(given(500, 500, 500));
     EXPECT_FALSE(stands(given(516, 516, 520)));
