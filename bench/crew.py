@@ -10,24 +10,21 @@ its console, from the request or the first tap until the last unit or crew has c
 """
 
 import argparse
-import contextlib
 import json
 import math
-import os
 import random
 import shutil
 import statistics
 import subprocess
 import tempfile
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 from harness.live import LiveMesh, wait_until
-from selenium import webdriver
-from selenium.webdriver.chrome.service import Service
+from page import phone
 
 BASE, TRUCK = 1, 2
 ZONES = "canyon", "ridge", "town"
@@ -169,20 +166,6 @@ def seconds_of(job: Callable[..., object], *arguments: object) -> float:
     began = time.monotonic()
     job(*arguments)
     return time.monotonic() - began
-
-
-@contextlib.contextmanager
-def phone(folder: Path) -> Iterator[Any]:
-    flags: Any = webdriver.ChromeOptions()
-    flags.binary_location = shutil.which("chromium") or ""
-    for flag in ["headless", "disable-gpu", "disable-background-networking", "disable-component-update",
-                 "disable-dev-shm-usage", f"user-data-dir={folder}/chromium"] + ["no-sandbox"] * (os.geteuid() == 0):
-        flags.add_argument(f"--{flag}")
-    browser: Any = webdriver.Chrome(service=Service(shutil.which("chromedriver") or ""), options=flags)
-    with browser:
-        browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride",
-                                {"width": 360, "height": 740, "deviceScaleFactor": 2, "mobile": True})
-        yield browser
 
 
 def measure(mesh: LiveMesh, options: argparse.Namespace) -> None:

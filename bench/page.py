@@ -89,7 +89,8 @@ def time_routes(console: dict[str, str]) -> None:
         tell(path, [fetch(path) for _ in range(REPEATS)])
 
 
-def time_page(console: dict[str, str], folder: Path, options: argparse.Namespace, side: int) -> None:
+@contextlib.contextmanager
+def phone(folder: Path) -> Iterator[Any]:
     flags: Any = webdriver.ChromeOptions()
     flags.binary_location = shutil.which("chromium") or ""
     for flag in ["headless", "disable-gpu", "disable-background-networking", "disable-component-update",
@@ -97,12 +98,15 @@ def time_page(console: dict[str, str], folder: Path, options: argparse.Namespace
         flags.add_argument(f"--{flag}")
     browser: Any = webdriver.Chrome(service=Service(shutil.which("chromedriver") or ""), options=flags)
     with browser:
-        for command, arguments in {
-                "Page.addScriptToEvaluateOnNewDocument": {"source": MADE_UP % [options.units, side]},
-                "Emulation.setDeviceMetricsOverride": {"width": 360, "height": 740, "deviceScaleFactor": 2,
-                                                       "mobile": True},
-                "Emulation.setCPUThrottlingRate": {"rate": options.slower}}.items():
-            browser.execute_cdp_cmd(command, arguments)
+        browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride",
+                                {"width": 360, "height": 740, "deviceScaleFactor": 2, "mobile": True})
+        yield browser
+
+
+def time_page(console: dict[str, str], folder: Path, options: argparse.Namespace, side: int) -> None:
+    with phone(folder) as browser:
+        browser.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": MADE_UP % [options.units, side]})
+        browser.execute_cdp_cmd("Emulation.setCPUThrottlingRate", {"rate": options.slower})
 
         def load() -> float:
             browser.get("about:blank")
