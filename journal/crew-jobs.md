@@ -61,7 +61,7 @@ A failed test does not become the unit's condition. A unit with no test program,
 | the first design | what was wrong | now |
 | --- | --- | --- |
 | `run --call-off` took the newest run. | That could be a test, so it called nothing off and ended with 0. Five tests also pushed a running plan off the page. | A test is listed only while it is the newest, and is never called off. |
-| One call-off for one run. | Two crews may each start a plan, and a gate holds both their timed closes. Two call-offs from one request would have one giver and count, so the second would be superseded. | The CLI calls each open run of the plan off in turn, and the page has a button for each. |
+| One call-off for one run. | Two crews may each start a plan, and a gate holds both their timed closes. Two call-offs from one request would have one giver and count, so the second would be superseded. | The CLI called each open run off in turn. Call-offs have since [ceased to be rivals](crews-from-outside.md#the-cures), so one request ends them all. |
 | The warning read "sector-3 is seized from you". | A stale step is in the log, and is a message, though it counts for nothing. | It says that there was a seizure, and to see the sectors. |
 | The table asked the node about each unit five times, and made all runs in one go. | Five runs to 599 sirens held the radio's thread for 50 ms at each poll, even with one look at each unit. | One run at a time, of about 10 ms. |
 | The cards for warnings and sectors were always open. | They pushed the units off a phone's screen, and a test of double taps missed its row. | They open from the banner. |

@@ -28,3 +28,9 @@ The first three rows could hide a wrong answer, and the fourth lets a known loss
 | `Width.UntilItIsKnown...` | Deleted with its code. The stories of a far console's evidence hold the promise, and there is one more. | yes | |
 | The tree of consoles, young messages, owed rows, `VoteRelay`, receipts by hops, a growing hush, the slow start, a cut's suppliers, the hand-off's script and advice | Deleted with their code. | yes | |
 | The fuzzer's three kinds of former record | Deleted with their code. The upgrade drops those records. | no | |
+
+## Restored since
+
+The race through a cut is `test_a_take_that_waited_in_a_cut_while_another_won_is_answered_with_the_holder`, and the retry's test checks both consoles' answers again.
+
+The take that is not proved has two halves. `Sectors.ASignedTake...` shows which entries leave doubt, and `test_a_console_that_cannot_judge_a_take...` that a console in doubt neither lists nor grants. That console lacks the take altogether, so no test plays the one line of `KindReader` that joins the two.

@@ -29,8 +29,10 @@ east,zone:town,close,15
 west,zone:ridge,sound,6
 west,zone:town,open,9
 """
-# Beside the command, it saves any call-off of it that the unit had confirmed as the move began.
+# Beside the command, it saves any call-off of it that the unit had confirmed as the move began. A call-off
+# stops a siren, so a stop may follow one.
 MOVE = r"""read -r words; echo "$words" >> moves-{id}
+case $words in "siren stop:"*) exit;; esac
 url=$(grep -o 'http://[^"]*' {data}/api.json)
 curl -sm 60 --noproxy '*' --oauth2-bearer {token} "$url/v1/log?subject=run&target={id}&stale" |
     grep -F "${{words#*:}}\"" | grep -F '"reported":"done"' | grep -F '"urgent":true' | grep -vF "$words" >> late-{id}

@@ -84,12 +84,15 @@ def test_a_cut_off_console_does_not_pass_an_earlier_call_off_for_that_of_the_las
 
 def test_a_call_off_leaves_another_plans_step_at_a_shared_siren(site, cli):
     base = site.consoles[0]
-    site.plans.write_text(PLANS + "now,zone:ridge,sound,\n")
+    site.plans.write_text(PLANS + "now,zone:ridge,sound,0.0\n")
     cli("run", "now", "--data", base.data, "--timeout", PATIENCE_S)
     base.call("POST", "/v1/runs", plan="slow")
     cli("run", "now", "--call-off", "--data", base.data, "--timeout", PATIENCE_S)
-    assert site.moves()[1] == ["sound", "call-off"]  # the words of the command for which it stopped
+    assert site.moves()[1] == ["sound", "stop"]
     eventually(lambda: table_of(await_run(base, "running", plan="slow"))[1] == {"siren-4": "waiting"})
+    base.send("sound", targets="siren-3", wait="confirmed")
+    cli("run", "slow", "--call-off", "--data", base.data, "--timeout", PATIENCE_S)
+    assert site.moves()[0][-1] == "sound"
 
 
 def test_newer_runs_push_no_waiting_plan_off_the_list_and_an_id_means_one_plan(site, cli):

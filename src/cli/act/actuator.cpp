@@ -55,6 +55,18 @@ bool only_lacks(const NodeView& view, LogIndex index) {
     return index < view.first_index || (index > view.delivered && !view.is_caught_up);
 }
 
+// A siren that may be sounding can be called off only by stopping it. But another command's sound goes on.
+std::string action_of(const Pending& command, const TopicState& state) {
+    if (!is_call_off(siren_topic, command.payload)) {
+        return command.request.action;
+    }
+    const std::string last{state.last_unsafe.begin(), state.last_unsafe.end()};
+    if (!last.empty() && remark_in(last) != remark_in(command.payload)) {
+        return std::string{call_off_action};
+    }
+    return state.topic.safe.empty() ? "stop" : state.topic.safe;
+}
+
 }  // namespace
 
 Actuator::Actuator(Topic topic, std::optional<double> late_max_s, TopicState saved, Surroundings surroundings)
@@ -459,13 +471,8 @@ void Actuator::take_in(std::vector<Pending> commands) {
         state_.commands.push_back(std::move(command));
     }
     std::ranges::sort(state_.commands, {}, &Pending::index);
-    const std::string sounded = remark_in(std::string{state_.last_unsafe.begin(), state_.last_unsafe.end()});
     for (Pending& command : state_.commands) {
-        // What has begun to sound can be called off only by stopping it.
-        if (is_call_off(siren_topic, command.payload) && remark_in(command.payload) == sounded &&
-            !state_.topic.safe.empty()) {
-            command.request.action = state_.topic.safe;
-        }
+        command.request.action = action_of(command, state_);
         command.is_safe = is_safe(command);
         command.was_found = was_found(command) && !command.was_early;
         // Another reader's "done" must neither hasten a move, nor stand for a safe event.
@@ -510,15 +517,18 @@ void Actuator::note_times(Pending& command) const {
 void Actuator::obey_call_offs() {
     std::vector<Pending> kept;
     for (Pending& command : state_.commands) {
-        if (command.request.action != call_off_action || !command.seen.applies) {
-            kept.push_back(std::move(command));
-            continue;
-        }
-        for (Pending& earlier : kept) {
+        const bool is_all = command.request.action == call_off_action;
+        const bool calls_off = command.seen.applies && (is_all || is_call_off(siren_topic, command.payload));
+        for (Pending& earlier : calls_off ? std::span{kept} : std::span<Pending>{}) {
             if (!earlier.moved_in && earlier.seen.reported != Outcome::done &&
+                !is_call_off(siren_topic, earlier.payload) &&
                 remark_in(earlier.payload) == remark_in(command.payload)) {
                 earlier.request.fault = earlier.may_have_happened ? "interrupted" : "called off";
             }
+        }
+        if (!calls_off || !is_all) {
+            kept.push_back(std::move(command));
+            continue;
         }
         record(command, "");
         if (!command.seen.reported) {
@@ -618,8 +628,9 @@ bool Actuator::try_move(const Pending& command) {
             state_.position = state_.unit == unit ? position : unknown_position;
             return false;
         }
-        state_.last_unsafe.assign(command.payload.begin(), command.payload.end());
     }
+    state_.last_unsafe.assign(command.payload.begin(),
+                              command.is_safe ? command.payload.begin() : command.payload.end());
     move(command);
     return true;
 }
@@ -633,7 +644,11 @@ void Actuator::move(const Pending& command) {
     const bool may_last = state_.topic.once && !command.is_safe;
     bool has_started = false;
     situation_.safe_due_since_s.reset();
-    std::string failure = around_.run(command, [&] {
+    Pending told = command;
+    if (is_call_off(siren_topic, command.payload)) {  // a program need not know that word
+        told.payload = "siren " + command.request.action + remark_in(command.payload);
+    }
+    std::string failure = around_.run(told, [&] {
         const bool stops = must_stop(command);
         if (may_last && state_.unit == unit && around_.now_s() - began_s >= starting_s) {
             if (!std::exchange(has_started, true)) {

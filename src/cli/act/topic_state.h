@@ -32,7 +32,7 @@ struct TopicState {
     LogIndex incident = 0;    // it has dropped the commands up to here
     std::string timely;  // from 3.0.0: the cursor of a command that came before its expiry, and may be unread
     std::string begun;   // the cursor of an unsafe move which may have happened
-    Bytes last_unsafe;   // the text of the last one that it began
+    Bytes last_unsafe;   // the text of the last move that it began, unless that was safe
 
     [[nodiscard]] std::optional<bool> was_done(const std::string& cursor) const;
 };

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
 #include <ranges>
 
 #include "core/base/require.h"
@@ -69,14 +70,15 @@ std::vector<CheckedPlan> read_plans(const std::filesystem::path& file, const Ros
         plan = plan != plans.end() ? plan : plans.insert(plan, {.plan = {.name = name}});
         try {
             const std::string_view start = table.text(table.column(columns[3]));
-            const std::optional<std::uint32_t> start_s =
-                start.empty() ? 0 : parse_number<std::uint32_t>(start);
-            if (!start_s || *start_s > start_max_s || table.has_text_past_titles()) {
+            // A spreadsheet may write 15 as 15.0.
+            const double start_s = start.empty() ? 0 : parse_number<double>(start).value_or(-1);
+            if (std::clamp<double>(std::floor(start_s), 0, start_max_s) != start_s ||
+                table.has_text_past_titles()) {
                 throw InputError(fmt::format(
                     "its start is no whole number of seconds up to {}, or is not last", start_max_s));
             }
             add_step(*plan, std::string{table.text(table.column(columns[1]))},
-                     table.text(table.column(columns[2])), *start_s, roster);
+                     table.text(table.column(columns[2])), static_cast<std::uint32_t>(start_s), roster);
         } catch (const InputError& error) {
             if (plan->fault.empty()) {
                 plan->fault = fmt::format("{}, line {}: {}", file.string(), table.line(), error.what());

@@ -4,7 +4,6 @@
 #include <xxhash.h>
 
 #include <nlohmann/json.hpp>
-#include <ranges>
 
 #include "bundle/secrets.h"
 #include "core/base/names.h"
@@ -66,16 +65,12 @@ std::optional<RunId> id_in(const QueryOptions& options) {
     return text ? parse_number<RunId>(*text) : std::nullopt;
 }
 
-// The last command that has stood at the unit in that step's topic since the step was sent, or else the run
-// began. 0 if there is none, and nothing if this console cannot tell.
-std::optional<LogIndex> later_command(const Run& run, std::size_t place, NodeId unit, NodeHost& host,
-                                      Node& node, Instant now) {
-    const LogIndex since = run.sent.contains(place) ? run.sent.at(place).index : run.head.index;
-    auto found = since < host.delivered()
-                     ? StandingCommands{later_max}.search(node, now, unit, {since + 1, host.delivered()})
-                     : StandingCommands::Found{};
-    const LogIndex last = found ? found->last[run.plan.steps[place].topic] : 0;
-    return last > 0 || (found && !found->has_gap) ? std::optional{last} : std::nullopt;
+// Whether a command of the step's topic has stood at the unit since the run began, or may have.
+bool has_later(const Run& run, const Step& step, NodeId unit, LogIndex last, Node& node, Instant now) {
+    const auto found = run.head.index < last
+                           ? StandingCommands{later_max}.search(node, now, unit, {run.head.index + 1, last})
+                           : StandingCommands::Found{};
+    return !found || found->has_gap || found->last.contains(step.topic);
 }
 
 struct Choice {
@@ -274,8 +269,9 @@ void RunRoutes::send_next_step(const HttpRequest& request, const ExchangePointer
         std::string barred;
         const auto may_go = [&](std::size_t place) {
             const std::vector<NodeId> units = units_of(run.plan.steps[place], node.roster());
-            const auto unit = std::ranges::find_if(
-                units, [&](NodeId each) { return later_command(run, place, each, host_, node, now) != 0; });
+            const auto unit = std::ranges::find_if(units, [&](NodeId each) {
+                return has_later(run, run.plan.steps[place], each, host_.delivered(), node, now);
+            });
             if (unit != units.end()) {
                 barred += fmt::format("step {} is not sent, since it may undo a later command to {}; ",
                                       place + 1, node.roster().directory().name_of(*unit));
@@ -339,17 +335,17 @@ void RunRoutes::call_off(const HttpRequest& request, const ExchangePointer& exch
                                              "heard of it; to call it off, ask again",
                                              printable(last->plan.name), last->id)));
     };
-    reader_.read(exchange, 0, [=, this](Node& node, Instant now) {
+    reader_.read(exchange, 0, [=, this](Node&, Instant) {
         const std::deque<Run>& runs = runs_.newest_first();
         const auto last = std::ranges::find_if(runs, choice);
         const auto is_open = [this](const auto& each) { return table_.is_open(each.second); };
         std::vector<Errand> errands;
         // Two crews may each have started the plan, and a gate holds both their steps.
-        for (const Run& run : std::ranges::subrange{last, runs.end()} | std::views::reverse) {
+        for (const Run& run : runs) {
             if (&run == &*last ||
                 (choice(run) && run.plan.name == last->plan.name &&
                  (run.sent.size() < run.plan.steps.size() || std::ranges::any_of(run.sent, is_open)))) {
-                add_call_offs(run, node, now, errands);
+                add_call_offs(run, errands);
             }
         }
         if (!choice.id) {
@@ -367,32 +363,20 @@ void RunRoutes::call_off(const HttpRequest& request, const ExchangePointer& exch
     });
 }
 
-void RunRoutes::add_call_offs(const Run& run, Node& node, Instant now, std::vector<Errand>& errands) {
+void RunRoutes::add_call_offs(const Run& run, std::vector<Errand>& errands) {
     table_.refresh(run);
-    for (std::size_t place = 0; const Step& step : run.plan.steps) {
-        // "stop" would end a later command too, so a siren that has one is told what is called off.
-        std::map<std::string_view, std::vector<NodeId>> by_action;
-        for (const NodeId unit : table_.to_call_off(run, place)) {
-            const LogIndex later =
-                step.sounds() ? later_command(run, place, unit, host_, node, now).value_or(0) : 0;
-            const bool is_own = std::ranges::any_of(run.call_offs, [&](const auto& each) {
-                return each.second.index == later && instruction_of(each.second).action == "stop";
-            });
-            by_action[step.sounds() && (later == 0 || is_own) ? "stop" : call_off_action].push_back(unit);
-        }
+    for (std::size_t place = 0; place < run.plan.steps.size(); ++place) {
+        const Step step{.topic = run.plan.steps[place].topic, .action = std::string{call_off_action}};
+        const std::vector<NodeId> units = table_.to_call_off(run, place);
         // By their ids, since a unit that has left the zone still holds the step.
-        for (const auto& [action, units] : by_action) {
-            for (std::size_t first = 0; first < units.size(); first += targets_max) {
-                errands.push_back(
-                    {step_text(run.id, place, {.topic = step.topic, .action = std::string{action}}),
-                     {{"targets", targets_text(std::span{units}.subspan(
-                                      first, std::min(targets_max, units.size() - first)))},
-                      {"topic", step.topic},
-                      {"subject", std::string{run_subject}},
-                      {"urgent", "true"}}});
-            }
+        for (std::size_t first = 0; first < units.size(); first += targets_max) {
+            const auto some = std::span{units}.subspan(first, std::min(targets_max, units.size() - first));
+            errands.push_back({step_text(run.id, place, step),
+                               {{"targets", targets_text(some)},
+                                {"topic", step.topic},
+                                {"subject", std::string{run_subject}},
+                                {"urgent", "true"}}});
         }
-        ++place;
     }
 }
 

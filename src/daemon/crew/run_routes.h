@@ -27,7 +27,7 @@ private:
                   std::function<void(const Run&, Node&, Instant)> then);
     void send_next_step(const HttpRequest& request, const ExchangePointer& exchange, RunId id, LogIndex index,
                         int tries);
-    void add_call_offs(const Run& run, Node& node, Instant now, std::vector<Errand>& errands);
+    void add_call_offs(const Run& run, std::vector<Errand>& errands);
     void add_tables(const ExchangePointer& exchange, std::deque<Run> runs, std::string lines);
     void seek_receipts(const Run& run, Node& node, Instant now);
 

@@ -139,7 +139,8 @@ bool RunTable::is_early(const Entry& entry, Instant now) const {
 }
 
 std::vector<NodeId> RunTable::to_call_off(const Run& run, std::size_t place) {
-    const bool lasts = run.plan.steps.at(place).sounds();
+    const Step& step = run.plan.steps.at(place);
+    const bool lasts = step.topic == siren_topic && step.action != "stop";
     Cells cells = run.plan.is_test ? Cells{} : cells_of(run, place);
     std::erase_if(cells, [&](const auto& each) {
         const ReceiptState receipt = each.second.receipt;

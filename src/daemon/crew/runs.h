@@ -20,8 +20,6 @@ struct Step {
     std::string topic;
     std::string action;
     std::uint32_t start_s = 0;  // 0 for at once
-
-    [[nodiscard]] bool sounds() const { return topic == siren_topic && action != "stop"; }
     bool operator==(const Step&) const = default;
 };
 

@@ -57,6 +57,18 @@ TEST_F(Siren, ACallOffStopsWhatItHasSoundedLastAndDropsNoOtherCommand) {
     EXPECT_EQ(reports, (Words{"1 done", "3 done", "4 done", "2 done", "5 done"}));
 }
 
+TEST_F(Siren, ACallOffDropsItsWaitingCommandAndStopsInDoubt) {
+    add("sound *=600: run 7 step 1");
+    step();
+    add("siren call-off: run 7 step 1");
+    add("siren call-off: run 7 step 1");
+    step_at({1, 2, 3});
+    status["mesh_time"] = 600;
+    step_at({590, 591});
+    EXPECT_THAT(moves, testing::AllOf(testing::Not(IsEmpty()), testing::Each("stop")));
+    EXPECT_THAT(reports, testing::UnorderedElementsAre("1 called off", "2 done", "3 done"));
+}
+
 TEST_F(Siren, ACallOffCutsItsSoundShort) {
     keeps_moving = [&] {
         if (++now_s == 10) {
