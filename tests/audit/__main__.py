@@ -15,6 +15,7 @@ from .figures import catch_up, cost
 from .history import History
 from .judge import describe, judge
 from .plan import Settings
+from .processes import ANY_PORT
 from .record import read_records
 from .run import Placement, Run, prepare
 
@@ -50,7 +51,7 @@ def run_seeds(options: argparse.Namespace) -> bool:
         print(f"Playing seed {seed} in {folder}", flush=True)
         prepare(options.program, replace(settings_from(options), seed=seed), folder / "field")
         placement = Placement(
-            options.program, folder / "field", folder / "data", folder, range(1, options.nodes + 1), "127.0.0.1:0",
+            options.program, folder / "field", folder / "data", folder, range(1, options.nodes + 1), ANY_PORT,
             runs_medium=True, voter_disks=VOTER_DISKS_MAX, patience_s=options.patience_s,
         )
         with Run(placement) as run:

@@ -45,7 +45,8 @@ class Saboteur:
             node.send(signal.SIGCONT)
             self._part.recorder.write("resumed", node=node.id)
         elif fault.kind == "disk_full":
-            node.limit_file_size(0)
+            if node.limit_file_size(0):
+                self._part.scenes.add("full disk")
             self._part.sleep(fault.for_s)
             if chance.random() < 0.5:  # Whatever it confirmed without saving is now lost.
                 node.power_off()

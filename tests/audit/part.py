@@ -27,6 +27,7 @@ class Part:
     voters_ever: set[int]
     newest_index: int = 0  # The furthest that any reader has got.
     cursors: dict[int, str] = field(default_factory=dict)  # Of each index that any reader has got.
+    scenes: set[str] = field(default_factory=set)  # Those that have come about, of the ones that `encores` can set.
     whole_reads: threading.Semaphore = field(default_factory=lambda: threading.Semaphore(WHOLE_READS_MAX))
     stopping: threading.Event = field(default_factory=threading.Event)
 

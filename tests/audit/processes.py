@@ -13,6 +13,10 @@ from pathlib import Path
 
 from .record import Event, Recorder
 
+# No other run on this machine has this address, so none can take a port that a killed process has left.
+LOOPBACK = f"127.78.{os.getpid() // 250 % 250}.{os.getpid() % 250 + 1}"
+ANY_PORT = f"{LOOPBACK}:0"
+
 
 def sync_folder(folder: Path) -> None:
     """Otherwise a power cut would damage the checker's own copy, and the node would be blamed for the loss."""
@@ -105,7 +109,7 @@ class Sleeper:
 
 class Node(Process):
     def __init__(self, node: int, command: list[str], bundle: Path, data: Path, output: Path, recorder: Recorder):
-        command = command + ["--listen", "127.0.0.1:0", "--json", "--bundle", str(bundle), "--data", str(data)]
+        command = command + ["--listen", ANY_PORT, "--json", "--bundle", str(bundle), "--data", str(data)]
         super().__init__(f"node {node}", command, output, recorder)
         self.id = node
         self.disk = 0  # Counts the changes of disk.
@@ -133,15 +137,18 @@ class Node(Process):
             self.power_on()
             return before
 
-    def limit_file_size(self, limit: int) -> None:
+    def limit_file_size(self, limit: int) -> bool:
+        """False if the node is off."""
         with self._lock:
-            if self._child and self._child.poll() is None:
-                # Recorded so that the disk is surely full for all the time between the two events.
-                if limit:
-                    self._recorder.write("disk_freed", node=self.id)
-                resource.prlimit(self._child.pid, resource.RLIMIT_FSIZE, (limit, resource.RLIM_INFINITY))
-                if not limit:
-                    self._recorder.write("disk_filled", node=self.id)
+            if not self._child or self._child.poll() is not None:
+                return False
+            # Recorded so that the disk is surely full for all the time between the two events.
+            if limit:
+                self._recorder.write("disk_freed", node=self.id)
+            resource.prlimit(self._child.pid, resource.RLIMIT_FSIZE, (limit, resource.RLIM_INFINITY))
+            if not limit:
+                self._recorder.write("disk_filled", node=self.id)
+            return True
 
     def copy_disk(self, copy: Path) -> Unit:
         """Copies the folder of a frozen process, which is what a crash at that instant would leave."""

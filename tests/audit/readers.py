@@ -38,6 +38,8 @@ def note_entry(part: Part, reader: str | None, address: Address, began: float, e
                         entry=with_shared_verdict(entry))
     part.cursors[entry["index"]] = entry["cursor"]
     part.newest_index = max(part.newest_index, entry["index"])
+    if entry["superseded_at"]:
+        part.scenes.add("supersession")
 
 
 class Cursor:
@@ -180,11 +182,18 @@ def poll_log(part: Part, node: int) -> None:
 
 
 def read_whole_log(part: Part, node: int) -> None:
+    """A list that broke off says nothing of where the log ends, so it is asked for again."""
     while not read_status(part, node)["caught_up"]:
         part.sleep()
+    cursor = Cursor(part)
     with part.whole_reads:
-        address, cursor, began = part.reach(node), Cursor(part), time.time()
-        for entry in api.lines(address, "/v1/log", **cursor.options()):
+        while True:
+            address, began = part.reach(node), time.time()
+            status, entries = api.whole_list(address, "/v1/log", **cursor.options())
+            if status:
+                break
+            part.sleep()
+        for entry in entries if status == 200 else []:
             cursor.take(address, began, entry)
     part.recorder.write("final_log", node=node, reader=cursor.reader)
 
@@ -214,18 +223,21 @@ def give_states(part: Part, node: int) -> None:
     for number in itertools.count():
         address, state, battery = part.reach(node), f"{node}/{time.time():.1f}", (node + 37 * number) % 101
         part.recorder.write("state", node=node, state=state, battery=battery)
-        api.request(address, "/v1/state", b"", state=state, battery=battery)
+        began = time.time()
+        if api.request(address, "/v1/state", b"", state=state, battery=battery)[0] == 200:
+            part.recorder.write("state_taken", node=node, began=began)
         part.sleep(STATE_GAP_S)
 
 
 def watch_units(part: Part, console: int) -> None:
     """Reading the table calls a census."""
     while True:
-        status, rows = api.whole_list(part.reach(console), "/v1/nodes")
+        address, began = part.reach(console), time.time()
+        status, rows = api.whole_list(address, "/v1/nodes")
         if status == 200:
             told = [{**row, "last_command": row["last_command"] and with_shared_verdict(row["last_command"])}
                     for row in rows if row["state"] or row["last_command"]]
-            part.recorder.write("units", node=console, rows=told)
+            part.recorder.write("units", node=console, began=began, rows=told)
         part.sleep(UNITS_GAP_S)
 
 

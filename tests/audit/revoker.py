@@ -14,11 +14,12 @@ UNFINISHED = (3, 4)  # Exit codes: unreachable, and not decided yet.
 def revoke(part: Part, program: Path, field: Path, start: float) -> None:
     settings = part.settings
     chance, consoles = settings.chance("revoker"), part.console_ids()
+    timeout_s = max(TRY_S, settings.nodes // CENSUS_UNITS_S)
     part.sleep_until(start + settings.revoke_at_s())
     while True:
         address, began = part.reach(chance.choice(consoles)), time.time()
         command = [str(program), "revoke", *map(str, settings.stolen_ids()), "--register", str(field / "bundles")]
-        command += ["--url", f"http://{address.host}", "--timeout", str(max(TRY_S, settings.nodes // CENSUS_UNITS_S))]
+        command += ["--url", f"http://{address.host}", "--timeout", str(timeout_s)]
         command += ["--token-file", str(field / "bundles" / str(address.node) / "api-token")]
         result = subprocess.run(command, capture_output=True, text=True)
         part.recorder.write(
@@ -26,4 +27,7 @@ def revoke(part: Part, program: Path, field: Path, start: float) -> None:
         )
         if result.returncode == 0:
             return
+        # Each try calls its own census, which takes mesh time, and that may be slower than this machine's clock.
+        if "longer --timeout" in result.stdout + result.stderr:
+            timeout_s *= 2
         part.sleep()

@@ -1,7 +1,6 @@
 """Prepares a mesh, and plays one machine's part of the run: its nodes, their clients and their faults."""
 
 import json
-import os
 import subprocess
 import threading
 import time
@@ -9,11 +8,12 @@ from dataclasses import asdict, dataclass
 from pathlib import Path
 
 from . import plan, readers
+from .encores import set_missing_scenes
 from .faults import Saboteur
 from .mistakes import make_mistakes
 from .part import Part
 from .plan import Offer, Settings
-from .processes import Node, Process
+from .processes import ANY_PORT, LOOPBACK, Node, Process
 from .quartermaster import Quartermaster, install
 from .record import Recorder
 from .revoker import revoke
@@ -49,7 +49,7 @@ def prepare(program: Path, settings: Settings, field: Path) -> None:
     for node in settings.mover_ids():
         install(program, field, node, str(node))
     # A medium writes its key when it first starts.
-    medium = make_medium(program, field, "127.0.0.1:0", settings, field, Recorder(Path("/dev/null")))
+    medium = make_medium(program, field, ANY_PORT, settings, field, Recorder(Path("/dev/null")))
     medium.power_on()
     medium.power_off()
     document = {"settings": asdict(settings), "mesh": mesh["mesh"], "founders": mesh["founders"], "radio": radio_faults}
@@ -131,12 +131,11 @@ class Run:
         part.spawn(make_mistakes, part)
 
     def _links(self, node: int) -> list[str]:
-        """Only within one part. No other run on this machine has this loopback address."""
+        """Only within one part."""
         linked = self._part.settings.linked_ids()
         if node not in linked or linked[0] not in self._placement.nodes:
             return []
-        address = f"127.78.{os.getpid() // 250 % 250}.{os.getpid() % 250 + 1}:7700"
-        return ["--peer-listen" if node == linked[0] else "--peer", address]
+        return ["--peer-listen" if node == linked[0] else "--peer", f"{LOOPBACK}:7700"]
 
     def _start_medium(self) -> str:
         place, part = self._placement, self._part
@@ -162,6 +161,9 @@ class Run:
         part.gather(technicians)
         while not all(readers.read_status(part, console)["orders"]["key"] for console in self._consoles):
             part.sleep()
+        if not self._placement.start_at:
+            self._stage = "setting the scenes that had not come about"
+            set_missing_scenes(part, self._consoles[0])
         self._stage = "emptying the consoles' queues"
         part.gather([part.spawn(self._send_last, console) for console in self._consoles])
         # No console has anything left once its last command is in the log, so all parts agree on the end.

@@ -25,6 +25,7 @@ class Sender:
         self._console = offer.console  # The one that it last submitted to,
         self._disk: int | None = None  # and on which disk.
         self._accepted = False
+        self._is_refused = False  # At first asking.
         self._ticket: int | None = None
         condition = None if offer.quiet_for is None else max(newest_index - offer.quiet_for, 0)
         since = part.cursors.get(condition, condition) if condition and condition % 2 else condition
@@ -66,15 +67,14 @@ class Sender:
         """Ends once the command is settled, or refused at first asking. It retries on whatever disk the console has."""
         wait = self._offer.wait
         while True:
-            first, address = self._disk is None, self._part.reach(self._console)
-            status, body = self._submit(address, wait)
+            status, body = self._submit(self._part.reach(self._console), wait)
             if body.get("state") in SETTLED:
                 if self._chance.randrange(REUSE_ONE_IN) == 0:
                     self._reuse_key()
                 return
             if status == 200:
                 wait = "accepted"
-            elif first and status and "ticket" not in body:
+            elif self._is_refused:
                 return
             self._move_on()
             self._part.sleep()
@@ -106,13 +106,16 @@ class Sender:
             self._part.sleep()
 
     def _submit(self, address: Address, wait: str) -> tuple[int, Event]:
-        began, self._disk = time.time(), address.disk
+        began, is_first, self._disk = time.time(), self._disk is None, address.disk
         self._part.recorder.write("ask", command=self._offer.name, node=address.node, began=began)
         status, body = api.request(
             address, "/v1/commands", self._offer.payload, wait=wait, timeout_s=WAIT_S, **self._options
         )
         self._options["first_try"] = "false"
         self._note_answer(address, began, wait, status, body)
+        if is_first and status and "ticket" not in body:
+            self._is_refused = True
+            self._part.scenes.add("refusal")
         self._accepted |= body.get("state") == "accepted"
         if body.get("state") != "saving":
             self._ticket = body.get("ticket", self._ticket)

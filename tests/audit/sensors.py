@@ -18,7 +18,7 @@ class Sensors:
         self._part = part
         self._nodes = sorted(set(settings.gate_ids()) & set(settings.kept_ids()) & set(part.nodes))
         self._consoles = [node for node in [*settings.console_ids(), settings.stolen_console()] if node in part.nodes]
-        self._saved_on: dict[str, tuple[int, int]] = {}  # Each event's node and disk.
+        self._saved_on: dict[str, dict[int, int]] = {}  # For each event, the disks that its unit and the consoles had.
 
     def play(self, start: float) -> None:
         for console in self._part.console_ids():
@@ -45,9 +45,13 @@ class Sensors:
         return float(ticks) * TICK_S
 
     def _have_all_come(self, last: str) -> bool:
+        """An event may be lost with its unit's disk, or with that of the console that took it over."""
         lists = {node: {event["text"] for event in self._read_all(node)} for node in self._consoles}
-        due = {text for text, (node, disk) in self._saved_on.items() if self._part.nodes[node].disk == disk}
+        due = {text for text, disks in self._saved_on.items() if disks == self._disks(*disks)}
         return not due.difference(*lists.values()) and all(last in lists[node] for node in self._part.console_ids())
+
+    def _disks(self, *nodes: int) -> dict[int, int]:
+        return {node: self._part.nodes[node].disk for node in nodes}
 
     def _sense(self, node: int, start: float) -> None:
         settings = self._part.settings
@@ -59,13 +63,13 @@ class Sensors:
     def _raise(self, node: int, is_last: bool) -> str | None:
         """Gives its text, if the unit has saved it."""
         address, began = self._part.reach(node), time.time()
-        text = f"{node}/{began:.6f}"
+        text, disks = f"{node}/{began:.6f}", self._disks(node, *self._consoles)
         self._part.recorder.write("raising", node=node, text=text)
         status, body = api.request(address, "/v1/events", text.encode())
         if status != 200:
             return None
         self._part.recorder.write("raised", node=node, began=began, text=text, id=body["id"], is_last=is_last)
-        self._saved_on[text] = node, address.disk
+        self._saved_on[text] = disks
         return text
 
     def _read_all(self, console: int) -> list[Event]:

@@ -1,11 +1,12 @@
 """Real gates and sirens keep every promise of the drill, and its judge catches a planted fault of each kind."""
 
 import copy
-import subprocess
-import sys
+
+import pytest
 
 from .drill import promises
 from .drill.promises import PROMISES, Past
+from .launch import cause_first, launch
 from .record import read_records
 
 
@@ -80,10 +81,28 @@ PLANTED = {
 }
 
 
+@pytest.mark.parametrize("waited_s, restarts, caught", [(1, False, True), (8, False, False), (1, True, False)])
+def test_a_command_may_lose_to_one_of_an_earlier_scene_only_after_a_long_wait(waited_s, restarts, caught):
+    def given(name, console, t):
+        return {"kind": "command", "command": name, "console": console, "t": t, "given_ms": 1000 * t}
+
+    def logged(name, index, console, end):
+        return {"command": name, "index": index, "console": console, "verdict": "applies",
+                "span": {"start": 100, "end": end}}
+
+    past = Past([
+        {"kind": "scene"}, given("close a", 1, 0), *[{"kind": "boot", "node": 6}] * restarts,
+        {"kind": "scene"}, given("open b", 6, 10),
+        {"kind": "answer", "command": "open b", "node": 6, "t": 10 + waited_s, "body": {"state": "accepted"}},
+        {"kind": "rest", "node": 3, "topic": "gate", "entries": [{"command": "close a"}], "superseded": ["open b"]},
+        {"kind": "log", "t": 20, "entries": [logged("close a", 1, 1, 100), logged("open b", 2, 6, 3000)]},
+    ])
+    assert any(promises.a_command_loses_only_to_one_that_may_be_later(past)) == caught
+
+
 def test_no_promise_is_broken_and_each_planted_fault_is_caught(emberline, repository, tmp_path):
-    command = [sys.executable, "-m", "tests.audit.drill", "--program", emberline, "--out", tmp_path, "--keep"]
-    result = subprocess.run([*command, "--flood", "0"], cwd=repository, capture_output=True, text=True)
-    assert result.returncode == 0, result.stdout + result.stderr
+    result = launch(repository, "tests.audit.drill", "--program", emberline, "--out", tmp_path, "--keep", "--flood", 0)
+    assert result.returncode == 0, cause_first(result)
     events = read_records(tmp_path.glob("seed-*/record.jsonl"))
     for promise in PROMISES:
         past = Past(copy.deepcopy(events))

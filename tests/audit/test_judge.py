@@ -2,12 +2,14 @@
 
 import json
 from dataclasses import asdict
+from subprocess import CompletedProcess
 
 import pytest
 
 from .figures import catch_up, cost
 from .history import TICK_S, History
-from .judge import PROMISES, judge
+from .judge import PROMISES, Verdict, judge
+from .launch import cause_first
 from .plan import Settings
 from .record import condense, read_records
 
@@ -520,6 +522,27 @@ def test_only_a_fault_lets_a_command_lose_to_one_that_its_console_had_long_had(i
     story.submit("new", 6, wait="queued", state="queued")
     story.deliver(1, 4, "new", targets=[], superseded_at=[2])
     assert ("only what may be later supersedes" in story.broken()) != is_frozen
+
+
+@pytest.mark.parametrize("state, battery", [("open", 80), ("shut", 40)])
+@pytest.mark.parametrize("age_s, caught", [(5, True), (20, False)])
+def test_a_state_and_another_states_battery_may_have_one_age_only_if_it_is_true(state, battery, age_s, caught):
+    story = LongerStory()
+    story.add("state", node=2, state="open", battery=40)
+    story.add("state_taken", node=2)
+    story.status(2, delivered=10, mesh_time=1)
+    story.status(1, delivered=10, mesh_time=1 + 20 / TICK_S)
+    row = story.row() | {"state": state, "battery": battery, "state_age_s": age_s, "battery_age_s": age_s}
+    story.add("units", node=1, rows=[row])
+    assert ("the table of units is true" in story.broken()) == caught
+
+
+def test_a_failed_run_is_summed_up_by_its_first_cause():
+    verdicts = [Verdict("one order", 2, ["node 1 gave another"]), Verdict("everyone catches up", 1, ["it stuck"]),
+                Verdict("delivered once", 0, []), Verdict("prefix is kept", 1, [])]
+    result = CompletedProcess([], 1, "\n".join(["Playing", *map(str, verdicts)]), "")
+    assert cause_first(result).splitlines()[:2] == [
+        "everyone catches up: it stuck; one order: node 1 gave another; untested  delivered once (0 cases)", "Playing"]
 
 
 def test_a_retry_on_a_wiped_disk_may_send_what_had_expired():

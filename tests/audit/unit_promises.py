@@ -3,10 +3,11 @@
 from itertools import combinations
 
 from .command_promises import names_of
-from .history import History, grouped
+from .history import CLOCK_SKEW_S, TICK_S, History, grouped, precedes
 from .log_promises import Findings, unless
 from .record import Event
 
+AGE_ROUNDING_S = 1
 BATTERY_ROUNDING = 5
 OUTCOMES = ("done", "failed")
 
@@ -35,23 +36,40 @@ def reports_of(history: History) -> set[tuple[int, str, str]]:
     return {(event["node"], event["command"], event["outcome"]) for event in history.all("report")}
 
 
-def has_true_battery(row: Event, state: Event, states: list[Event]) -> bool:
-    """A receipt brings a state alone. The row must then say that its battery is of another age.
+def may_be_as_young(history: History, given: Event, age_s: float | None, table: Event) -> bool:
+    """Whether the unit may still have had what it was given, so long before the table was read."""
+    unit = given["node"]
+    replaced = next((e for e in history.all("state_taken") if e["node"] == unit and precedes(given, e)), None)
+    if age_s is None or not replaced or history.rebooted(unit, replaced["began"], table["t"]):
+        return True
+    timed = [status for status in history.all("status") if status["mesh_time"] is not None]
+    since = min((e["mesh_time"] for e in timed if e["node"] == unit and precedes(replaced, e)), default=float("inf"))
+    until = max((e["mesh_time"] for e in timed if e["node"] == table["node"] and precedes(e, table)), default=0)
+    return bool((until - since) * TICK_S <= age_s + AGE_ROUNDING_S)
 
-    An answer is dated at the census's call, so a receipt from just before the unit's next state may outrank it.
+
+def has_true_battery(history: History, row: Event, state: Event, table: Event) -> bool:
+    """A receipt brings a state alone, so the battery may be of another age: an earlier state's, or the next one's.
+
+    The ages may also meet by chance, and slow mesh time lets more states pass. The record must then bear both out.
     """
-    if row["battery"] is None:
-        return row["battery_age_s"] is None or row["battery_age_s"] != row["state_age_s"]
-    sources = [state] if row["battery_age_s"] == row["state_age_s"] is not None else states
-    newest = min((other["t"] for other in states if other["t"] > state["t"]), default=state["t"])
-    return any(abs(source["battery"] - row["battery"]) <= BATTERY_ROUNDING and source["t"] <= newest
-               for source in sources)
+    def fits(source: Event) -> bool:
+        levels = source.get("battery"), row["battery"]  # A unit boots with none.
+        return bool(levels == (None, None) if None in levels else abs(levels[0] - levels[1]) <= BATTERY_ROUNDING)
+
+    own = [source for source in history.all("state") + history.all("boot") if source["node"] == row["node"]]
+    sources = [source for source in own if fits(source) and source["t"] < table["t"] + CLOCK_SKEW_S]
+    next_t = min((other["t"] for other in own if "state" in other and other["t"] > state["t"]), default=state["t"])
+    is_apart = row["battery_age_s"] is None or row["battery_age_s"] != row["state_age_s"]
+    if fits(state) or (is_apart and (row["battery"] is None or any(source["t"] <= next_t for source in sources))):
+        return True
+    return may_be_as_young(history, state, row["state_age_s"], table) and any(
+        may_be_as_young(history, source, row["battery_age_s"], table) for source in sources)
 
 
 def the_table_of_units_is_true(history: History) -> Findings:
     """A row has a state that its own unit gave, and the outcome that its unit reported for a command that names it."""
     given = {(event["node"], event["state"]): event for event in history.all("state")}
-    states = grouped(history.all("state"), "node")
     reports = reports_of(history)
     for event in history.all("units"):
         for row in event["rows"]:
@@ -59,7 +77,7 @@ def the_table_of_units_is_true(history: History) -> Findings:
             holds = row["name"] in names_of(history, node)
             if row["state"]:
                 holds = holds and (node, row["state"]) in given
-                holds = holds and has_true_battery(row, given[node, row["state"]], states[node])
+                holds = holds and has_true_battery(history, row, given[node, row["state"]], event)
             if last and (entry := history.log.get(last["index"])):
                 holds = holds and node in history.reached(entry) and last["verdict"] == entry["verdict"]
                 if last["receipt"] in OUTCOMES:

@@ -4,7 +4,9 @@ from collections import Counter, defaultdict
 from itertools import combinations, pairwise
 from typing import Callable
 
+from ..history import MADE_UP_S, TICK_S
 from ..log_promises import Findings
+from ..plan import Settings
 from ..record import Event
 from .crew import ACTIONS
 
@@ -19,15 +21,36 @@ class Past:
             event["scene"] = len(self.all["scene"])
         self.commands = {event["command"]: event for event in self.all["command"]}
         self.log: list[Event] = self.all["log"][-1]["entries"] if self.all["log"] else []
+        self.entries = {entry["command"]: entry for entry in reversed(self.log)}  # The first of each.
         self.places = {entry["command"]: entry["index"] for entry in reversed(self.log) if entry["verdict"] != "repeat"}
         self.end = self.all["log"][-1]["t"] if self.log else 0
         self.queued = {one["command"]: one["t"] for one in reversed(self.all["answer"]) if "ticket" in one["body"]}
 
     def is_surely_later(self, one: Event, other: Event) -> bool:
         """By the spans that the log has for the two commands."""
-        spans = {entry["command"]: entry["span"] for entry in reversed(self.log)}
-        start, end = spans.get(one["command"], {}).get("start"), spans.get(other["command"], {}).get("end")
+        start, end = self.span(one).get("start"), self.span(other).get("end")
         return start is not None and end is not None and bool(start > end + DOUBT_TICKS)
+
+    def span(self, command: Event) -> Event:
+        return dict(self.entries.get(command["command"], {}).get("span") or {})
+
+    def may_reach_back(self, command: Event, rival: Event) -> bool:
+        """Whether a command was so long on its way that its span may touch a rival of an earlier scene.
+
+        Its console must count that time at the medium's top speed, even if mesh time stood. If that leads to before
+        its boot, it can only say what it had seen before then.
+        """
+        if not self.span(command) or not self.span(rival):
+            return False
+        console = self.entries[command["command"]]["console"]
+        taken = next((answer["t"] for answer in self.answers(command["command"])
+                      if answer["node"] == console and answer["body"].get("state", "saving") != "saving"), command["t"])
+        start = self.span(command)["end"] - ((taken - command["t"]) * Settings.speed + MADE_UP_S) / TICK_S
+        ends = [self.span(rival)["end"]]
+        if any((boot["node"], boot["scene"]) == (console, rival["scene"]) for boot in self.all["boot"]):
+            ends = [self.span(one)["end"] for one in self.commands.values()
+                    if one["scene"] > rival["scene"] and self.span(one)]
+        return bool(start <= min(ends) + DOUBT_TICKS)
 
     def moves(self, node: int, before: float) -> list[Event]:
         return [move for move in self.all["move"] if move["node"] == node and move["t"] < before]
@@ -168,12 +191,13 @@ def no_older_command_follows_a_later_one(past: Past) -> Findings:
 
 
 def a_command_loses_only_to_one_that_may_be_later(past: Past) -> Findings:
-    """Faults widen a span, but not beyond its scene. A crew's own last word holds."""
+    """Faults widen a span, but only a long wait takes it beyond its scene. A crew's own last word holds."""
     for rest in past.all["rest"]:
         stood = of_its_topic(past, rest, [entry["command"] for entry in rest["entries"]])
         for lost in of_its_topic(past, rest, rest["superseded"]):
             is_right = lost["scene"] != rest["scene"] or any(
-                rival["scene"] == lost["scene"] and not past.is_surely_later(lost, rival)
+                not past.is_surely_later(lost, rival)
+                and (rival["scene"] == lost["scene"] or past.may_reach_back(lost, rival))
                 and past.places.get(rival["command"], 0) < past.places.get(lost["command"], 0)
                 and (rival["console"] != lost["console"] or rival["given_ms"] >= lost["given_ms"]) for rival in stood)
             yield None if is_right else f"{lost['command']} is superseded at unit {rest['node']} by nothing later"

@@ -7,7 +7,7 @@ from pathlib import Path
 from .. import api
 from ..part import Part
 from ..plan import Settings, draw_places, name_of, write_radio
-from ..processes import Node, Process, Unit
+from ..processes import ANY_PORT, Node, Process, Unit
 from ..quartermaster import install
 from ..record import Event, Recorder
 from ..run import make_medium
@@ -69,7 +69,7 @@ class Site:
         write_radio(settings, places, folder)
         (folder / "mover").write_text(MOVER)
         for _ in ("the field's", "one for a console that is cut off"):
-            self._media.append(make_medium(self._program, folder, "127.0.0.1:0", settings, folder, self.part.recorder))
+            self._media.append(make_medium(self._program, folder, ANY_PORT, settings, folder, self.part.recorder))
             self._media[-1].power_on()
         self.provision()
         for node in self.rows:
