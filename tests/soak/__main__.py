@@ -129,10 +129,10 @@ class Run:
 
     def stream(self, kind, at, path, **query):
         try:
-            link = send(at, "GET", path, timeout=20, follow="true", **query)
+            began, link = now(), send(at, "GET", path, timeout=20, follow="true", **query)
             try:
                 answer, name = link.getresponse(), next(self.numbers)
-                where = {"node": at.node, "boot": at.boot, "disk": at.disk, "stream": name, "query": query, "t0": now()}
+                where = {"node": at.node, "boot": at.boot, "disk": at.disk, "stream": name, "query": query, "t0": began}
                 while answer.status == 200 and self.running and (line := answer.readline()):
                     document = slim(json.loads(line))
                     self.note(kind, code=200, docs=[document], **where)

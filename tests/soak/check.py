@@ -11,10 +11,14 @@ import sys
 import tomllib
 from collections import Counter, defaultdict
 from datetime import datetime
+from itertools import pairwise
 
 INF = float("inf")
 RECONNECT_S = 2
 ROUND_TRIP_S = 5
+NODE_STALL_S, MEDIUM_STALL_S = 1.1, 0.7  # The shortest that can break their link, by airlink/link/timing.h.
+JOINING_S = 40  # Of calm, in which all nodes come to share a clock.
+RETRY_WRITE_S = 6  # For a failed write to be tried again, and to end on the slowest disk.
 MADE_UP_S = 0.5  # The lag that each medium may make up.
 WHOLE_FIELD = ("blackout", "staggered", "dark", "cards")  # No running node carries the clock across these.
 FIXED = [
@@ -51,6 +55,15 @@ def earlier_and_later(pairs):
         yield event, value, ended[first:at]
 
 
+def silences(signs, least):
+    """Each sign of life came between two times. Gives the spans that may have had none for so long."""
+    spans, next_by = [], INF
+    for since, by in sorted(signs, reverse=True):
+        spans += [(since, next_by)] * (next_by - since > least)
+        next_by = min(next_by, by)
+    return spans
+
+
 class Highest:
     """The highest value told before a time."""
 
@@ -82,7 +95,9 @@ class Judge:
             if "ticket" in d
         ]
         self.statuses = [(e, e["docs"][0]) for e in self.of["status"] if e["code"] == 200]
+        self.statuses_of = group(self.statuses, lambda p: (p[0]["node"], p[0]["boot"]))
         self.log, self.seen, self.superseded = {}, {}, {}
+        self.judged_whole = {d["index"] for e, d in self.readings if not d["may_be_superseded"]}
         for event, entry in self.readings:  # The rules on addresses need every target.
             lost = set(entry["superseded_at"] or [])
             # A relay knows no other unit's zones, so it may not know what stands there.
@@ -330,12 +345,39 @@ class Judge:
         return next((e["t"] for e in self.clock if e["true"] >= due), INF)
 
     def radio_outages(self, node):
-        """When no radio answered it, and the moment after that it takes to connect again."""
+        """When no radio answered it, and the moment after that it takes to connect again. A busy host can freeze a
+        node or the medium too, which shows only as a span with no answer from the one or no time from the other."""
         spans = self.spells(node, "frozen", ["thawed"]) + [(e["t"] - 1, e["t"]) for e in self.of["healed"]]
+        if self.slow == 1:
+            answers = [e for kind in ("status", "read", "show", "submit", "report") for e in self.of[kind] if e["code"]]
+            spans += silences([(e["t0"], e["t"]) for e in answers if e["node"] == node], NODE_STALL_S)
+            spans += silences([(a["t0"], b["t"]) for a, b in pairwise(self.clock) if b["true"] > a["true"]],
+                              MEDIUM_STALL_S)
         for event in self.of["fault"]:
             if event["what"] in ("medium", "dark", "unplug") and node in event["nodes"]:
                 spans.append((event["t"], self.mended(event)))
         return [(since, until + RECONNECT_S) for since, until in spans]
+
+    def clocks_joined(self, cut):
+        """After a power cut each boot has a clock of its own, and any may make the others step. That is over once all
+        nodes have dated one new entry. If they never do in a long calm, only the cut itself counts."""
+        on = next((e["t"] for e in self.of["on"] if e["t"] > cut["t"]), INF)
+        dated = group(((e, d) for e, d in self.readings if d["age_max_s"] is not None), lambda p: p[1]["index"])
+        firsts = [
+            [min(e["t"] for e, _ in own) for own in group(pairs, lambda p: p[0]["node"]).values()]
+            for index, pairs in dated.items()
+            if (command := self.by_digest.get(self.log[index]["digest"])) and self.began(command) > on
+        ]
+        calm = self.at_least(self.of["healed"][0]["t"], self.end) / self.slow
+        never = on if self.of["end"][0]["settled"] and calm > JOINING_S else INF
+        return min((max(times) for times in firsts if len(times) == len(self.field["ids"])), default=never)
+
+    def made_after(self, event, index):
+        """A follower may read a line long after it was written, but the node had the entry by then."""
+        if "stream" not in event:
+            return event["t0"]
+        statuses = self.statuses_of.get((event["node"], event["boot"]), [])
+        return max([event["t0"]] + [e["t0"] for e, status in statuses if status["delivered"] < index])
 
     def uncounted(self, node, installed, until):
         """The part of a folder's age that nobody can tell it: what it had not saved, and its time off from a cut to the
@@ -359,13 +401,11 @@ class Judge:
         }
         clockless = {node: self.radio_outages(node) + self.unheard_boots(node) for node in self.field["ids"]}
         caught_up, in_step, facts = defaultdict(lambda: INF), defaultdict(lambda: INF), {}
-        power_cuts = [
-            (e["t"], next((m["t"] for m in self.of["on"] if m["t"] > e["t"]), INF)) for e in self.of["fault"]
-            if e["what"] in WHOLE_FIELD
-        ]
+        power_cuts = [(e["t"], self.clocks_joined(e)) for e in self.of["fault"] if e["what"] in WHOLE_FIELD]
         for event, status in self.statuses:
-            if status["caught_up"]:
+            if status["caught_up"] and status["mesh_time"] is not None:
                 in_step[event["node"], event["boot"]] = min(in_step[event["node"], event["boot"]], event["t"])
+            if status["caught_up"]:
                 caught_up[event["node"], event["disk"]] = min(caught_up[event["node"], event["disk"]], event["t"])
         for index, entry in self.log.items():
             if command := self.by_digest.get(entry["digest"]):
@@ -410,10 +450,10 @@ class Judge:
                 self.expect(entry["expired"] and entry["expiry"] != "live", "expired_is_told", event, words)
             elif most + 8 * self.slow < life:
                 # `unknown` needs a cause. The first two are where 2.0.0 held a read up or refused it.
-                since = event["t"] - 0.5 if "stream" in event else event["t0"]
+                since = self.made_after(event, entry["index"])
                 cause = (since < in_step[event["node"], event["boot"]] or
                          any(a < event["t"] and since < b for a, b in clockless[event["node"]]) or
-                         any(began < on and off < event["t"] for off, on in power_cuts))
+                         any(began < joined and off < event["t"] for off, joined in power_cuts))
                 self.expect(entry["expiry"] != "expired", "expired_too_soon", event, words)
                 is_fair = entry["expiry"] != "unknown" or (cause and age is None)
                 self.expect(is_fair, "unknown_without_cause", event, words)
@@ -562,9 +602,10 @@ class Judge:
                             words
                         )
                 if entry and account["index"] and account["superseded_at"] is not None:
+                    losers, read = set(account["superseded_at"]), self.superseded[entry["index"]]
                     self.expect(
-                        set(account["superseded_at"]) == self.superseded[entry["index"]] ==
-                        {r["target"] for r in account["receipts"] if r["state"] == "cancelled"},
+                        losers == {r["target"] for r in account["receipts"] if r["state"] == "cancelled"}
+                        and (losers == read if entry["index"] in self.judged_whole else losers >= read),
                         "loser_is_told", event, words
                     )
                 if event["kind"] == "submit":
@@ -777,7 +818,7 @@ class Judge:
         for event in self.of["died"]:
             self.expect(False, "nothing_dies", event, lambda: event["words"])
         views, full = {}, {e["node"] for e in self.of["full"]}
-        for (node, boot), pairs in group(self.statuses, lambda p: (p[0]["node"], p[0]["boot"])).items():
+        for (node, boot), pairs in self.statuses_of.items():
             deaf_since, timed, caught_up, unadmitted = pairs[0], None, INF, INF
             for event, status in pairs:
                 def words():
@@ -801,7 +842,10 @@ class Judge:
                     ),
                     "false_alarm", event, words
                 )
-                is_held_back = node in full and any("disk is failing" in alarm for alarm in status["alarms"])
+                is_held_back = any("disk is failing" in alarm for alarm in status["alarms"]) and any(
+                    since - 1 < event["t"] and self.at_least(until, event["t0"]) < RETRY_WRITE_S * self.slow
+                    for since, until in self.spells(node, "full", ["freed", "off"])
+                )
                 self.expect(status["caught_up"] or caught_up == INF or is_held_back, "caught_up_stays", event, words)
                 if status["caught_up"]:
                     caught_up = min(caught_up, event["t"])
@@ -893,8 +937,11 @@ def verdict(events):
     if broken := sorted(judge.breaches):
         print("BROKEN: " + ", ".join(broken))
         return 1
-    if len(judge.log) < 10 or not (judge.of["end"][0]["settled"] or judge.calm > 60):
-        print("INCONCLUSIVE: too few commands were delivered, or too little time was left to settle")
+    if len(judge.log) < 10:
+        print("INCONCLUSIVE: too few commands were delivered")
+        return 2
+    if not (judge.of["end"][0]["settled"] or judge.calm > 60):
+        print("UNSETTLED: no promise is broken, but too little time was left to judge how the run ends")
         return 2
     print("HELD: no promise is broken")
     return 0

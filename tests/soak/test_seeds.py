@@ -15,5 +15,7 @@ RULES = {"one_order", "stamp_order", "delivered_once", "applies_is_proven", "exp
 def test_the_log_and_its_dating_are_true(emberline, repository, seed):
     command = [sys.executable, "-m", "tests.soak", emberline, "--seed", str(seed)]
     result = subprocess.run(command, cwd=repository, capture_output=True, text=True)
-    assert "HELD:" in result.stdout or "BROKEN:" in result.stdout, result.stdout + result.stderr
-    assert not RULES & set(re.findall(r"broken (\w+),", result.stdout)), result.stdout
+    output = result.stdout + result.stderr
+    assert re.search("^(HELD|BROKEN|UNSETTLED):", output, re.MULTILINE), f"{output.splitlines()[-1:]}\n{output}"
+    broken = {rule: case for rule, case in re.findall(r"broken (\w+), (.*)", output) if rule in RULES}
+    assert not broken, f"{', '.join(broken)}: {next(iter(broken.values()))}\n{output}"
