@@ -76,19 +76,17 @@ public:
     // entry. A failure may have a reason, which is a short text or throws InputError.
     std::optional<TakenReport> report_outcome(Instant now, LogIndex index, Outcome outcome,
                                               std::string reason = {});
-    // The report that stands, unless it is too old to be kept.
-    [[nodiscard]] std::optional<Outcome> reported_outcome(LogIndex index) const;
-    [[nodiscard]] const OwnCommands& own_commands() const;
     // What its application says of this unit, until it says more or the node restarts. Throws InputError.
     void report_state(UnitState state);
     // What its host must know of that state after a restart. The node reads none of it.
     WriteId save_positions(Bytes positions);
-    [[nodiscard]] const Bytes& saved_positions() const;
     // Tells the consoles, outside the order. Nothing if too many wait here. Throws InputError.
     std::optional<RaisedEvent> raise_event(Instant now, const std::string& text);
     // Somebody looks at this console's table of units. One who is `eager` waits for the census, and wants a
     // newer one.
     void want_census(Instant now, bool eager);
+    // Any node calls a new census. roll() has those who answer it, rising, once it has ended.
+    void call_roll(Instant now);
     void want_links(Instant now);  // at a console: ask every unit whom it hears
     // A technician's order: give up the history that this node lacks, and deliver from the present on.
     // It stands once that write is durable. Nothing at a console that might give up retry keys with it.
@@ -96,8 +94,6 @@ public:
     // This console puts the authority's orders in the log, unless it restarts first. Any node takes an order
     // to go on, and a history that it is to begin. Gives the reason for a refusal.
     [[nodiscard]] std::optional<std::string> carry_orders(Instant now, std::span<const Bytes> signed_orders);
-    // What this node knows of a history that it would begin now. The register adds the rest, and signs.
-    [[nodiscard]] History next_history() const;
 
     void on_frame(Instant now, const Reception& reception);
     void on_noise(Instant now, Noise noise);
@@ -124,6 +120,7 @@ public:
     // For a radio that must authenticate what it adds to a frame. The first is in use.
     [[nodiscard]] const MeshKeys& mesh_keys() const;
 
+    // The rest are its readers.
     [[nodiscard]] bool is_durable(WriteId write) const;
     // It has delivered all that any node had when this boot began. Until then its disk may be an old one, so
     // the end of its log, and a ticket that it does not know, prove nothing.
@@ -149,13 +146,15 @@ public:
     // A command of this console's, unless it has left the history.
     [[nodiscard]] std::optional<CommandReport> command(Ticket ticket) const;
     [[nodiscard]] std::vector<CommandReport> commands(std::size_t count_max) const;  // newest first
+    // The report that stands, unless it is too old to be kept.
+    [[nodiscard]] std::optional<Outcome> reported_outcome(LogIndex index) const;
+    [[nodiscard]] const OwnCommands& own_commands() const;
+    [[nodiscard]] const Bytes& saved_positions() const;
     // This node raised it, and no console is known to have it yet.
     [[nodiscard]] bool is_event_waiting(EventId id) const;
     // At a console, in the order in which they came. If `after` is among them, only the later ones.
     [[nodiscard]] std::vector<HeardEvent> events(Instant now, std::optional<EventCursor> after = {}) const;
     [[nodiscard]] bool awaits_census() const;
-    // Any node calls a new census. roll() has those who answer it, rising, once it has ended.
-    void call_roll(Instant now);
     [[nodiscard]] std::optional<std::vector<NodeId>> roll() const;
     // At a console: those on its roster, in its log or in a census, rising.
     [[nodiscard]] std::vector<NodeId> units() const;
@@ -165,6 +164,8 @@ public:
     [[nodiscard]] LinkSurvey links(Instant now) const;
     [[nodiscard]] OrdersInForce orders_in_force() const;
     [[nodiscard]] const RosterLog& roster() const;
+    // What this node knows of a history that it would begin now. The register adds the rest, and signs.
+    [[nodiscard]] History next_history() const;
     // A host that has seen it paused for so long, under whatever causes, says so.
     [[nodiscard]] NodeStatus status(Instant now, Duration paused_for = {}) const;
     // Nothing until this boot follows a clock that the order uses.
