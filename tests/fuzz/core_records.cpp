@@ -116,7 +116,9 @@ void fuzz_console(std::uint64_t version, const Bytes& saved) {
     console.submit({.payload = {1}, .retry_key = "a", .targets = {gate}});
     console.submit(urgent("close", {gate}));
     BitReader in{bytes};
-    console.admit(read_command_id(in, console_stamp_order));
+    CommandId last;
+    code_command_id(in, last, console_stamp_order);
+    console.admit(last);
     while (console.stamp()) {
     }
     if (const auto sheet = console.board.offer({{Topic::receipt, gate}, version, bytes})) {

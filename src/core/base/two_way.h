@@ -19,6 +19,10 @@ struct Range {
     std::uint64_t least = 0;
 };
 
+// Picks an overload by its value's type, which is const for a writer.
+template <typename Field, typename... Types>
+concept Is = (std::is_same_v<std::remove_const_t<Field>, Types> || ...);
+
 // Only a reader changes the field.
 auto set(BitWriter& /*out*/, const auto& /*field*/, auto value) {
     return value;

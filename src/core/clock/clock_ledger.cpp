@@ -2,31 +2,30 @@
 
 #include <utility>
 
+#include "core/base/two_way.h"
+
 namespace emberline {
 
 namespace {
 
-constexpr unsigned stamp_order = 20;
-constexpr Stamp stamp_limit = Stamp{1} << 56;
+using namespace two_way;
+
+constexpr Range stamps{.most = std::uint64_t{1} << 56U, .order = 20};
 constexpr std::size_t clocks_max = consoles_max + ClockLedger::retired_max;
 
-void write_stamp(BitWriter& out, Stamp stamp) {
-    out.number(static_cast<std::uint64_t>(stamp), stamp_order);
-}
-
-Stamp read_stamp(BitReader& in) {
-    return static_cast<Stamp>(in.number_up_to(stamp_limit, stamp_order));
-}
-
-void write_stamp_or_zero(BitWriter& out, Stamp stamp) {
-    out.flag(stamp > 0);
-    if (stamp > 0) {
-        write_stamp(out, stamp);
+void code_stamp_or_zero(auto& io, auto& stamp) {
+    if (flag(io, stamp > 0)) {
+        number(io, stamp, stamps);
     }
 }
 
-Stamp read_stamp_or_zero(BitReader& in) {
-    return in.flag() ? read_stamp(in) : 0;
+void code_announcement(auto& io, auto& announcement) {
+    bits(io, announcement.name, clock_name_bits);
+    number(io, announcement.reading, stamps);
+    list(io, announcement.links, {ClockAnnouncement::links_max}, [&](auto& link) {
+        bits(io, link.name, clock_name_bits);
+        number(io, link.lag, {clock_offset_max});
+    });
 }
 
 }  // namespace
@@ -148,69 +147,46 @@ std::vector<ClockLedger::Clock> ClockLedger::makers_of(Stamp stamp, std::optiona
     return makers;
 }
 
+void ClockLedger::code(auto& io, auto& ledger) {
+    code_stamp_or_zero(io, ledger.forgotten_through_);
+    list(io, ledger.clocks_, {clocks_max}, [&](auto& clock) {
+        bits(io, clock.name, clock_name_bits);
+        number(io, clock.family, {clocks_max});
+        set(io, clock.offset, unzigzag(number(io, zigzag(clock.offset), {zigzag(clock_offset_max)})));
+        number(io, clock.first, stamps);
+        code_stamp_or_zero(io, clock.last);
+        check(io, ledger.find(clock.name) == &clock);
+    });
+    list(io, ledger.sources_, {consoles_max}, [&](auto& source) {
+        maybe(io, source, [&](auto& name) {
+            const auto& clocks = ledger.clocks_;
+            const std::size_t place = number(
+                io, static_cast<std::size_t>(std::ranges::find(clocks, name, &Clock::name) - clocks.begin()));
+            check(io, place < clocks.size());
+            set(io, name, place < clocks.size() ? clocks[place].name : ClockName{});
+        });
+    });
+}
+
 void ClockLedger::write(BitWriter& out) const {
-    write_stamp_or_zero(out, forgotten_through_);
-    out.number(clocks_.size());
-    for (const Clock& clock : clocks_) {
-        write_name(out, clock.name);
-        out.number(clock.family);
-        out.signed_number(clock.offset);
-        write_stamp(out, clock.first);
-        write_stamp_or_zero(out, clock.last);
-    }
-    out.number(sources_.size());
-    for (const std::optional<ClockName>& name : sources_) {
-        out.flag(name.has_value());
-        if (name) {
-            out.number(static_cast<std::uint64_t>(find(*name) - clocks_.data()));
-        }
-    }
-    write_stamp_or_zero(out, last_break_);
+    code(out, *this);
+    code_stamp_or_zero(out, last_break_);
 }
 
 void ClockLedger::read(BitReader& in) {
-    forgotten_through_ = read_stamp_or_zero(in);
-    clocks_.resize(in.number_up_to(clocks_max));
-    for (Clock& clock : clocks_) {
-        clock = {.name = read_name(in),
-                 .family = static_cast<std::uint8_t>(in.number_up_to(clocks_max)),
-                 .offset = unzigzag(in.number_up_to(zigzag(clock_offset_max))),
-                 .first = read_stamp(in),
-                 .last = read_stamp_or_zero(in)};
-        if (find(clock.name) != &clock) {
-            in.fail();
-        }
+    code(in, *this = {});
+    if (in.bits_left() > 0) {  // disk format 5 ends before it
+        code_stamp_or_zero(in, last_break_);
     }
-    sources_.assign(in.number_up_to(consoles_max), std::nullopt);
-    for (std::optional<ClockName>& name : sources_) {
-        if (!in.flag()) {
-            continue;
-        }
-        if (const std::uint64_t place = in.number(); place < clocks_.size()) {
-            name = clocks_[place].name;
-        } else {
-            in.fail();
-        }
-    }
-    last_break_ = in.bits_left() > 0 ? read_stamp_or_zero(in) : 0;  // disk format 5 ends before it
 }
 
 void write_announcement(BitWriter& out, const ClockAnnouncement& announcement) {
-    write_name(out, announcement.name);
-    write_stamp(out, announcement.reading);
-    out.number(announcement.links.size());
-    for (const ClockLink& link : announcement.links) {
-        write_name(out, link.name);
-        out.number(static_cast<std::uint64_t>(link.lag));
-    }
+    code_announcement(out, announcement);
 }
 
 ClockAnnouncement read_announcement(BitReader& in) {
-    ClockAnnouncement announcement{.name = read_name(in), .reading = read_stamp(in)};
-    announcement.links.resize(in.number_up_to(ClockAnnouncement::links_max));
-    for (ClockLink& link : announcement.links) {
-        link = {read_name(in), static_cast<Stamp>(in.number_up_to(clock_offset_max))};
-    }
+    ClockAnnouncement announcement;
+    code_announcement(in, announcement);
     return announcement;
 }
 

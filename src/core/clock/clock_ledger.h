@@ -45,6 +45,7 @@ public:
     void read(BitReader& in);
 
 private:
+    static void code(auto& io, auto& ledger);
     [[nodiscard]] bool keeps_time(SourceIndex source, ClockName name) const;
     [[nodiscard]] Clock& at(ClockName name);
     void leave(SourceIndex source, Stamp last_command);

@@ -1,8 +1,6 @@
 #pragma once
 
-#include <limits>
-
-#include "core/base/bits.h"
+#include "core/base/two_way.h"
 
 namespace emberline {
 
@@ -15,16 +13,10 @@ struct CommandId {
 };
 
 // The records that hold one differ in the Exp-Golomb order of its stamp.
-inline void write_command_id(BitWriter& out, const CommandId& id, unsigned stamp_order) {
-    out.bits(static_cast<std::uint64_t>(id.boot), boot_bits);
-    out.number(id.admitted);
-    out.number(static_cast<std::uint64_t>(id.stamp), stamp_order);
-}
-
-[[nodiscard]] inline CommandId read_command_id(BitReader& in, unsigned stamp_order) {
-    return {.boot = BootId{in.bits(boot_bits)},
-            .admitted = static_cast<ViewNumber>(in.number_up_to(std::numeric_limits<ViewNumber>::max())),
-            .stamp = static_cast<Stamp>(in.number_up_to(std::numeric_limits<Stamp>::max(), stamp_order))};
+void code_command_id(auto& io, auto& id, unsigned stamp_order) {
+    two_way::bits(io, id.boot, boot_bits);
+    two_way::number(io, id.admitted);
+    two_way::number(io, id.stamp, {std::numeric_limits<Stamp>::max(), stamp_order});
 }
 
 }  // namespace emberline

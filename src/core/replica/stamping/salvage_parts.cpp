@@ -19,8 +19,7 @@ std::vector<Bytes> parts_of(const SkippedMessage& skipped) {
         const ByteView part = rest.first(std::min(rest.size(), part_bytes_max));
         rest = rest.subspan(part.size());
         BitWriter out;
-        write_all(out, skipped.message.stamp, skipped.console);
-        out.flag(!parts.empty());
+        code_all(out, skipped.message.stamp, skipped.console, !parts.empty());
         out.bits(static_cast<std::uint64_t>(skipped.message.kind), kind_bits);
         out.flag(!rest.empty());
         out.raw(part);
@@ -32,8 +31,7 @@ std::vector<Bytes> parts_of(const SkippedMessage& skipped) {
 bool SalvageParts::add(ByteView body) {
     BitReader in{body};
     Place place;
-    read_all(in, place.stamp, place.console);
-    place.is_second = in.flag();
+    code_all(in, place.stamp, place.console, place.is_second);
     Part part{.kind = static_cast<MessageKind>(in.bits(kind_bits)), .has_more = in.flag()};
     const ByteView bytes = in.rest();
     part.bytes.assign(bytes.begin(), bytes.end());

@@ -5,10 +5,6 @@
 
 namespace emberline::ordering {
 
-namespace {
-constexpr unsigned view_name_bits = std::numeric_limits<decltype(View::name)>::digits;
-}  // namespace
-
 void CommittedState::count(const Message& message) {
     CommitPoint::SourceEnd& end = commit_point.source_indexes[message.source_index];
     ++end.count;
@@ -84,49 +80,6 @@ bool CommittedState::is_consistent() const {
     return messages == commit_point.tally.messages;
 }
 
-void write(BitWriter& out, const CommitPoint::SourceEnd& end) {
-    write_all(out, end.count, end.last_command);
-}
-
-void read(BitReader& in, CommitPoint::SourceEnd& end) {
-    read_all(in, end.count, end.last_command);
-}
-
-void write(BitWriter& out, const CommitPoint& commit_point) {
-    write_all(out, commit_point.tally, commit_point.source_indexes);
-}
-
-void read(BitReader& in, CommitPoint& commit_point) {
-    read_all(in, commit_point.tally, commit_point.source_indexes);
-}
-
-void write(BitWriter& out, const LastCommand& last) {
-    write_all(out, last.console, last.id);
-}
-
-void read(BitReader& in, LastCommand& last) {
-    read_all(in, last.console, last.id);
-}
-
-void write(BitWriter& out, const Checkpoint& checkpoint) {
-    const CommittedState& committed_state = checkpoint.committed_state;
-    write_all(out, committed_state.view, committed_state.commit_point, checkpoint.decision,
-              committed_state.past_last);
-    write(out, checkpoint.position.index);
-    out.bits(checkpoint.position.hash, hash_bits);
-}
-
-void read(BitReader& in, Checkpoint& checkpoint) {
-    CommittedState& committed_state = checkpoint.committed_state;
-    read_all(in, committed_state.view, committed_state.commit_point, checkpoint.decision);
-    read(in, committed_state.past_last, in.bits_left() / 8);
-    read(in, checkpoint.position.index);
-    checkpoint.position.hash = in.bits(hash_bits);
-    if (!committed_state.is_consistent()) {
-        in.fail();
-    }
-}
-
 Bytes pack(const Checkpoint& checkpoint, bool brief) {
     const CommittedState& state = checkpoint.committed_state;
     BitWriter out;
@@ -134,10 +87,9 @@ Bytes pack(const Checkpoint& checkpoint, bool brief) {
     if (brief) {
         out.number(state.view.number);
         out.bits(state.view.name, view_name_bits);
-        write_all(out, state.commit_point, checkpoint.decision, checkpoint.position.index);
-        out.bits(checkpoint.position.hash, hash_bits);
+        code_all(out, state.commit_point, checkpoint.decision, checkpoint.position);
     } else {
-        write(out, checkpoint);
+        code(out, checkpoint);
     }
     out.flag(checkpoint.is_halted);
     state.commit_point.clocks.write(out);
@@ -148,12 +100,12 @@ std::optional<Checkpoint> unpack_checkpoint(ByteView packed, const CommittedStat
     BitReader in{packed};
     Checkpoint checkpoint;
     if (!in.flag()) {
-        read(in, checkpoint);
+        code(in, checkpoint);
     } else if (in.number() == ours.view.number && in.bits(view_name_bits) == ours.view.name) {
         // All else in the committed state changes only with the view.
         checkpoint.committed_state = ours;
-        read_all(in, checkpoint.committed_state.commit_point, checkpoint.decision, checkpoint.position.index);
-        checkpoint.position.hash = in.bits(hash_bits);
+        checkpoint.committed_state.commit_point = {};
+        code_all(in, checkpoint.committed_state.commit_point, checkpoint.decision, checkpoint.position);
     } else {
         return std::nullopt;
     }

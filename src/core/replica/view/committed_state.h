@@ -16,7 +16,7 @@ struct CommitPoint {
     Tally tally;
 
     std::vector<SourceEnd> source_indexes;
-    ClockLedger clocks;  // write() leaves it out, since the stored views of every format have none
+    ClockLedger clocks;  // code() leaves it out, since the stored views of every format have none
 };
 
 struct LastCommand {
@@ -50,14 +50,5 @@ struct Checkpoint {
 // A checkpoint on air. A brief one only names its view, and is of use to nodes whose commit point lies there.
 [[nodiscard]] Bytes pack(const Checkpoint& checkpoint, bool brief);
 [[nodiscard]] std::optional<Checkpoint> unpack_checkpoint(ByteView packed, const CommittedState& ours);
-
-void write(BitWriter& out, const CommitPoint::SourceEnd& end);
-void write(BitWriter& out, const CommitPoint& commit_point);
-void write(BitWriter& out, const LastCommand& last);
-void write(BitWriter& out, const Checkpoint& checkpoint);
-void read(BitReader& in, CommitPoint::SourceEnd& end);
-void read(BitReader& in, CommitPoint& commit_point);
-void read(BitReader& in, LastCommand& last);
-void read(BitReader& in, Checkpoint& checkpoint);
 
 }  // namespace emberline::ordering

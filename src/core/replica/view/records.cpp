@@ -31,8 +31,8 @@ struct SavedCommitPoint {
 };
 
 // A record of format 3 or earlier ends before the clocks.
-void read(BitReader& in, SavedCommitPoint& saved) {
-    ordering::read(in, saved.commit_point);
+void code(BitReader& in, SavedCommitPoint& saved) {
+    ordering::code(in, saved.commit_point);
     if (in.bits_left() > 0 && in.flag()) {
         saved.commit_point.clocks.read(in);
     }
@@ -104,8 +104,7 @@ WriteId RecordKeeper::save_proposal(const Proposal& proposal) {
 
 void RecordKeeper::save_commit_point(const CommitPoint& commit_point) {
     BitWriter out;
-    write(out, commit_point);
-    out.flag(true);
+    code_all(out, commit_point, true);
     commit_point.clocks.write(out);
     writes_.put(commit_point_key, std::move(out).take());
 }

@@ -66,7 +66,7 @@ TEST(OrderCaps, AConsoleThatKeepsTooManySkippedMessagesStampsNoCommandUntilItsLo
     for (Stamp stamp = 1; std::cmp_less_equal(stamp, skipped_messages_max); ++stamp) {
         BitWriter kept;
         kept.number(1);
-        write(kept, Mesh::id(0));
+        code_all(kept, Mesh::id(0));
         kept.raw(encode(Message{.stamp = stamp, .body = {0xFF, 0xFF}}));
         disk.records["order/skipped/1/" + std::to_string(stamp)] = std::move(kept).take();
     }

@@ -7,7 +7,7 @@
 namespace emberline::ordering {
 namespace {
 
-constexpr std::uint64_t goes_on_mark = 34;
+static_assert(goes_on_mark == 34);
 constexpr std::uint32_t view_name = 77;
 constexpr ViewNumber leapt_view = 250'007;
 constexpr Member voter{NodeId{3}, BootId{9}};
@@ -17,21 +17,21 @@ Bytes views_of_format_5() {
     const Tally start{500, 4};
     BitWriter out;
     out.bits(view_name, 32);
-    write_all(out, leapt_view, start);
+    code_all(out, leapt_view, start);
     out.number(goes_on_mark);
     out.number(1);
-    write_all(out, ViewNumber{0}, ViewNumber{6}, leapt_view, std::vector<Stamp>{480, 500}, LogIndex{4});
+    code_all(out, ViewNumber{0}, ViewNumber{6}, leapt_view, std::vector<Stamp>{480, 500}, LogIndex{4});
     out.bits(0xfeed, hash_bits);
     out.number(0);  // sources
-    write_source_set(out, 3);
-    write_all(out, std::vector{voter}, CommitPoint{.tally = start});
+    out.number(3);  // sources that changed
+    code_all(out, std::vector{voter}, CommitPoint{.tally = start});
 
     out.flag(true);
     out.bits(view_name, 32);
-    write(out, Stamp{10});
+    code_all(out, Stamp{10});
     out.number(goes_on_mark);
     out.number(0);  // counts
-    write_all(out, Change{}, std::vector<LastCommand>{}, LogIndex{0});
+    code_all(out, Change{}, std::vector<LastCommand>{}, LogIndex{0});
     out.bits(0, hash_bits);
     return std::move(out).take();
 }

@@ -94,7 +94,7 @@ void read_format_1(BitReader& in, CommandRecord& record) {
         record.progress.receipts.push_back({target, static_cast<ReceiptState>(in.bits(receipt_bits))});
     }
     if (in.flag()) {
-        record.id = read_command_id(in, console_stamp_order);
+        code_command_id(in, record.id.emplace(), console_stamp_order);
     }
 }
 
