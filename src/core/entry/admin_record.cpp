@@ -232,7 +232,7 @@ std::optional<AdminRecord> read_order(ByteView signed_order) {
     return in.ok() && in.bits_left() == 0 ? std::optional{std::move(order)} : std::nullopt;
 }
 
-// Release 2.0.0 listed consoles here, and spoke only for the sender.
+// One of disk format 3 lists consoles here, and speaks only for the sender.
 Bytes introduction() {
     BitWriter out;
     out.raw(order_mark);

@@ -25,8 +25,7 @@ inline constexpr std::size_t key_pages_max = 65535 / page_wraps_max + 1;
 struct Amendment {
     UnitLabel label;
     bool loses_name = false;  // a relay cannot tell, since it lacks the founding roster
-    // Likewise, so it tells them the id's zones in that. Nothing if bundles disagree, or release 3.0.0 signed
-    // it.
+    // The id's zones in the founding roster. Nothing if bundles disagree, or before disk format 5.
     std::optional<std::vector<NameCode>> founding_zones;
     bool operator==(const Amendment&) const = default;
 };
@@ -37,7 +36,7 @@ struct UnitRecord {
     AdminName previous{};
     std::vector<NodeId> voided;                // the bundles that these have had so far count no more
     std::map<NodeId, PublicKey> consoles;      // and then these count
-    std::optional<AdminSalt> salt;             // none in an order from before release 2.0.0
+    std::optional<AdminSalt> salt;             // none in an order from before disk format 3
     std::map<NodeId, UnitGeneration> retired;  // that generation counts no more, nor any before it
     std::vector<Amendment> amended;
     bool continues = false;  // its amendments take effect with the next record's

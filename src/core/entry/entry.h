@@ -88,9 +88,8 @@ struct Entry {
     // The last change of the roster that its console knew. It travels only if a name or `passed_by` depends
     // on it.
     AdminNumber roster_number = 0;
-    bool by_name = false;  // its client gave a target's name, or a list with a zone
-    std::optional<Wording>
-        wording;  // with `by_name`. Release 3.0.0 sent none, and its rules still judge those
+    bool by_name = false;            // its client gave a target's name, or a list with a zone
+    std::optional<Wording> wording;  // with `by_name`. Disk format 4 has none, and keeps its own rules
     std::vector<RetryTag> overtaken;
     // Seconds at its console before it was stamped, or waited_unknown. A broadcast leaves out a wait that
     // its stamp's usual lead covers.

@@ -19,7 +19,7 @@ struct TryTag {
     bool operator==(const TryTag&) const = default;
 };
 
-// Entry::retry_tag is either one of these, packed, or a bare hash from release 2.0.0 or before. The log does
+// Entry::retry_tag is either one of these, packed, or a bare hash from before disk format 4. The log does
 // not judge those, so that they keep their verdicts.
 [[nodiscard]] RetryTag packed(const TryTag& tag);
 [[nodiscard]] std::optional<TryTag> try_tag_of(const Entry& entry);

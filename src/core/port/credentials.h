@@ -48,7 +48,7 @@ struct Credentials {
     // Those of the groups around a founding id. Whoever has the id's first `own` has these too.
     std::vector<NodeKey> group_keys;
 
-    // As in a bundle of release 1.0.0. Such a bundle opens its data folder, but runs no node.
+    // As in a bundle from before authorities. Such a bundle opens its data folder, but runs no node.
     [[nodiscard]] bool empty() const { return authority == PublicKey{}; }
     bool operator==(const Credentials&) const = default;
 };

@@ -38,7 +38,7 @@ struct FormerRoster {
     std::vector<ZoneSpell> spells;
     LogIndex known_after = end_of_log;  // for entries up to this one, spells may be wrong or missing
     std::vector<LogIndex> overridden;   // by a change of that roster; rising
-    FormerLabels labels;                // release 3.0.0 kept none
+    FormerLabels labels;                // none before disk format 5
 
     // What that node is told.
     [[nodiscard]] FormerRoster share_of(NodeId id, Role role) const {

@@ -7,7 +7,7 @@
 namespace emberline::replica {
 namespace {
 
-// Release 2.0.0 saved no bound at a late start. Once the log has an entry, that entry's stamp is a nearer
+// Disk format 3 has no bound for a late start. Once the log has an entry, that entry's stamp is a nearer
 // one.
 void bound_former_base(EntryStore& store, const LogState& log, std::optional<Stamp> tip_bound) {
     if (tip_bound && !log.base_bound && log.base.index > 0 && log.tip == log.base) {

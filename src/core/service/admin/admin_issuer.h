@@ -28,7 +28,7 @@ struct AdminHistory {
 
 struct UnitChange {
     std::vector<NodeId> revoked;  // their bundles are void
-    // As in the orders of release 2.0.0, which bundles still bring. Only tests sign those now.
+    // As in the orders of disk format 3, which bundles still bring. Only tests sign those now.
     std::map<NodeId, Role> added;
     bool new_key = false;  // even if it voids nothing
     AdminSalt salt = 0;    // fresh for each change

@@ -139,10 +139,6 @@ std::vector<NodeId> Conditions::units_named() const {
     return units;
 }
 
-bool Conditions::has_named_a_zone() const {
-    return last_named_.lower_bound(zone_key(0)) != last_named_.lower_bound(subject_key(0));
-}
-
 std::vector<NameKey> Conditions::zones_named() const {
     std::vector<NameKey> zones;
     for (auto named = last_named_.lower_bound(zone_key(0));

@@ -25,7 +25,6 @@ public:
     [[nodiscard]] bool is_judging(LogIndex index) const { return unfinished_.contains(index); }
     [[nodiscard]] LogIndex last_named(NameKey key) const;
     [[nodiscard]] std::vector<NodeId> units_named() const;  // rising
-    [[nodiscard]] bool has_named_a_zone() const;
     [[nodiscard]] std::vector<NameKey> zones_named() const;
 
 private:

@@ -17,7 +17,6 @@ public:
     [[nodiscard]] bool is_judging(LogIndex index) const { return conditions_.is_judging(index); }
     [[nodiscard]] LogIndex last_named(NameKey key) const { return conditions_.last_named(key); }
     [[nodiscard]] std::vector<NodeId> units_named() const { return conditions_.units_named(); }
-    [[nodiscard]] bool has_named_a_zone() const { return conditions_.has_named_a_zone(); }
     [[nodiscard]] std::vector<NameKey> zones_named() const { return conditions_.zones_named(); }
     [[nodiscard]] Repeats& repeats() { return repeats_; }
     // Under its keys of standing.h. It does that itself for each entry that joins the prefix.

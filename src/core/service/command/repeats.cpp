@@ -5,7 +5,6 @@
 #include "core/base/short_text.h"
 #include "core/entry/admin_record.h"
 #include "core/entry/command_body.h"
-#include "core/entry/command_pack.h"
 #include "core/service/command/migrate/former_verdicts.h"
 #include "core/service/command/standing.h"
 
@@ -48,7 +47,7 @@ Kind as_try_of(const Entry& later, const TryTag& tag, const Entry& first,
     }
     if (first.proof.kind == ProofKind::macs) {
         // A new target cannot check those. A forger copies a tag on its way, after its console has looked.
-        // Release 3.0.0 took equal numbers for equal rosters, which an enrolment or a successor belies.
+        // Disk format 4 took equal numbers for equal rosters, which an enrolment or a successor belies.
         if (!first.by_name || !later.by_name ||
             (!later.wording && first.roster_number == later.roster_number)) {
             return Kind::none;

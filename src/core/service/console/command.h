@@ -59,7 +59,7 @@ struct Submission {
     std::optional<LogHash> quiet_hash;
     // Only if its client named several zones, or zones and units, whose members are the targets: those units.
     std::optional<std::vector<NodeId>> named_units;
-    std::vector<std::string> listed_zones;  // those zones, rising; release 3.0.0 did not save them
+    std::vector<std::string> listed_zones;  // those zones, rising; disk format 4 lacks them
     std::vector<NodeId> numbered_units;     // with `by_name`: the units that it gave only by id
     std::optional<LogIndex> zone_shown_at;  // as ZoneAddress::shown_at
 };

@@ -14,7 +14,7 @@ namespace emberline {
 // Its flags are left clear. A key that is no UUID belongs to its console, and so does a ticket, which stands
 // for a missing key.
 [[nodiscard]] TryTag tag_of(const Submission& submission, NodeId console, Ticket ticket);
-// Release 3.0.0 hashed the index of a condition too.
+// That disk format hashed the index of a condition too.
 [[nodiscard]] TryTag tag_of_format_4(const Submission& submission, NodeId console, Ticket ticket);
 
 // For Submission::names_typed. A list of ids alone gives 0.

@@ -120,7 +120,7 @@ Bytes sign_bulletin(const SigningKey& key, std::span<const UnitEvent> events) {
 
 std::vector<UnitEvent> events_in(ByteView bulletin) {
     BitReader in{bulletin};
-    // One that release 3.0.0 saved unread begins with its count, and has no indexes.
+    // One that was saved unread in disk format 4 begins with its count, and has no indexes.
     const std::size_t former_count = in.number_up_to(bulletin.size());
     std::vector<UnitEvent> events(former_count > 0 ? former_count : in.number_up_to(bulletin.size()));
     LogIndex index = 0;

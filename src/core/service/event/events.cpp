@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "core/base/deadline.h"
+#include "core/disk/records.h"
 #include "core/wire/history_call.h"
 
 namespace emberline {
@@ -59,10 +60,8 @@ Events::Events(Host host, const Records& records, Seed seed, Instant now)
     for (SavedEvents::Item& item : heard_.items() | std::views::values) {
         item.due = item.is_spread ? std::nullopt : std::optional{due};
     }
-    if (const auto record = records.find(pleaders_record); record != records.end()) {
-        for (BitReader in{record->second}; in.bits_left() >= node_bits;) {
-            pleaders_[static_cast<NodeId>(in.bits(node_bits))] = now;
-        }
+    for (BitReader in{record_at(records, pleaders_record)}; in.bits_left() >= node_bits;) {
+        pleaders_[static_cast<NodeId>(in.bits(node_bits))] = now;
     }
     plan(now);
 }

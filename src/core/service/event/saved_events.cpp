@@ -1,5 +1,7 @@
 #include "core/service/event/saved_events.h"
 
+#include "core/disk/records.h"
+
 namespace emberline {
 
 namespace {
@@ -9,9 +11,8 @@ constexpr unsigned cursor_bits = 8 * sizeof(EventCursor);
 
 SavedEvents::SavedEvents(std::string prefix, const Records& records, WriteQueue& writes, Instant now)
     : prefix_(std::move(prefix)), writes_(writes) {
-    for (auto record = records.lower_bound(prefix_);
-         record != records.end() && record->first.starts_with(prefix_); ++record) {
-        BitReader in{record->second};
+    for (const auto& [key, bytes] : records_under(records, prefix_)) {
+        BitReader in{bytes};
         const std::uint64_t number = in.number_up_to(number_max);
         if (Item item{{read_event(in), now}, EventCursor{in.bits(cursor_bits)}, in.flag()}; in.ok()) {
             BitReader rest{in.rest()};  // an earlier release wrote less of it, which reads as zeros

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "core/disk/records.h"
 #include "core/service/event/event.h"
 
 namespace emberline {
@@ -19,9 +20,8 @@ std::string record_key(std::uint64_t time, NodeId author) {
 }  // namespace
 
 UnreadBulletins::UnreadBulletins(const Records& records, WriteQueue& writes) : writes_(writes) {
-    for (auto record = records.lower_bound(prefix);
-         record != records.end() && record->first.starts_with(prefix); ++record) {
-        BitReader in{record->second};
+    for (const auto& [key, bytes] : records_under(records, prefix)) {
+        BitReader in{bytes};
         const std::uint64_t time = in.number();
         const auto author = static_cast<NodeId>(in.bits(node_bits));
         if (const ByteView body = in.blob(); in.ok()) {

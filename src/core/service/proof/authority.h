@@ -21,7 +21,7 @@ struct Authority {
     std::map<NodeId, AdminSalt> node_salts;
     std::map<NodeId, AdminSalt> console_salts;
     std::map<NodeId, Incarnation> incarnations;  // the latest of each id that has had an enrolment
-    std::set<NodeId> grouped;  // the founding ids, whose bundles have group keys; none before release 3.0.0
+    std::set<NodeId> grouped;  // the founding ids, whose bundles have group keys; none before disk format 4
 
     [[nodiscard]] SigningKey signing_key() const;  // for orders
     [[nodiscard]] PublicKey public_key() const;

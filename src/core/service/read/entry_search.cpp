@@ -149,7 +149,7 @@ EntrySearch::Progress EntrySearch::advance(Log& log, const NodeRoster& roster) {
         if (index <= last_ && !judge(entry, roster)) {
             return Progress::damaged;
         }
-        // An entry that release 1.0.0 saved, or that was refilled after damage, has no links.
+        // An entry from before disk format 3, or that was refilled after damage, has no links.
         const std::vector<NameKey> keys = keys_named(entry);
         for (auto& [key, next] : next_) {
             const auto place = static_cast<std::size_t>(std::ranges::find(keys, key) - keys.begin());

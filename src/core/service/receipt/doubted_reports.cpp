@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include "core/disk/records.h"
-#include "core/entry/command_body.h"
 #include "core/service/receipt/receipt_inbox.h"
 
 namespace emberline {

@@ -5,7 +5,6 @@
 
 #include "core/disk/records.h"
 #include "core/entry/address.h"
-#include "core/entry/command_body.h"
 
 namespace emberline {
 

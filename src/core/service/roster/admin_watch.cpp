@@ -1,7 +1,6 @@
 #include "core/service/roster/admin_watch.h"
 
 #include "core/disk/records.h"
-#include "core/entry/command_body.h"
 
 namespace emberline {
 

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "core/disk/records.h"
 #include "core/replica/log/log_records.h"
 #include "core/replica/log/recovery.h"
 
@@ -18,9 +19,8 @@ Installation::Installation(const Records& records, WriteQueue& writes, Pace pace
         return;
     }
     if (records.contains(log_state_key)) {
-        BitWriter out;
-        out.number(0);  // a folder of format 1 is as old as its mesh
-        age_ = FolderAge::read(std::move(out).take(), commit_point, pace);
+        // A folder of format 1 is as old as its mesh.
+        age_ = FolderAge::read(number_record(0), commit_point, pace);
     }
     is_first_boot_ = !age_;
     writes_.put(installed_key, age_ ? age_->record() : Bytes{});

@@ -48,7 +48,7 @@ public:
     // As RosterLog::past(), less what this node cannot be sure of.
     [[nodiscard]] FormerRoster past(LogIndex entries) const;
 
-    // The highest in any bundle that this node has heard of. Only releases up to 2.0.0 raised it.
+    // The highest in any bundle that this node has heard of. It has not risen since disk format 3.
     [[nodiscard]] std::uint64_t revision() const { return revision_; }
     // Such bundles may disagree, and no record has restated the roster yet.
     [[nodiscard]] bool awaits_restatement() const { return revision_ > 0 && !history().restated_at(); }

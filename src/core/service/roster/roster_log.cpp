@@ -12,7 +12,7 @@ namespace emberline {
 
 namespace {
 
-// Release 2.0.0 changed the roster by carrying bundles around, and nothing says when each arrived.
+// Up to disk format 3 a roster changed as bundles were carried around, and nothing says when each arrived.
 LogIndex known_after(const FoundingRoster& founding) {
     return founding.directory.revision > 0 ? end_of_log
                                            : std::min(founding.former.known_after, founding.inherited);
@@ -72,7 +72,7 @@ bool RosterLog::apply(LogIndex index, const UnitRecord& record) {
                         .signs_first = old.own_since > 0 && record.salt});
     }
     for (const auto& [id, generation] : record.retired) {
-        // One of release 3.0.0 voids nothing, and spares a unit that its register did not know.
+        // One of disk format 4 voids nothing, and spares a unit that its register did not know.
         if (const Holder old = holder(id);
             old.own_since == record.number || generation >= old.incarnation.generation) {
             histories_[id].changes.push_back({record.number, index});

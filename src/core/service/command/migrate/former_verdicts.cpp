@@ -1,6 +1,5 @@
 #include "core/service/command/migrate/former_verdicts.h"
 
-#include "core/entry/address.h"
 #include "core/entry/admin_record.h"
 #include "core/entry/command_body.h"
 #include "core/port/crypto.h"

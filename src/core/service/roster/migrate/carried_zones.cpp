@@ -1,7 +1,6 @@
 #include "core/service/roster/migrate/carried_zones.h"
 
 #include "core/entry/address.h"
-#include "core/entry/command_body.h"
 #include "core/replica/log/recovery.h"
 
 namespace emberline {
