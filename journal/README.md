@@ -244,4 +244,5 @@ Older topics say *parcel* for message, *piece* for fragment, *mark* for watermar
 | topic | verdict |
 | --- | --- |
 | [The layers of the core](layers.md) | Moves and renames with identical frames. The watches of voters and the gatherers were not merged. |
+| [One order for the core's folders](core-folders.md) | The circles were a few shared types, which moved down. Little else could go with no change of behaviour. |
 | [Tooling](tooling.md) | Debian's tools only. Precompiled headers and `-O1` nearly halve a build. |
