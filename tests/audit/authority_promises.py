@@ -34,6 +34,7 @@ def no_true_command_is_forged(history: History) -> Findings:
 def proofs_reach_their_targets(history: History) -> Findings:
     """Only a long broadcast may go unproven, and a node vouches for nothing that it cannot have checked."""
     revoked = revoked_entries(history)
+    signed_frames = {(one["stamp"], one["console"]) for one in history.log.values() if one["proof"] == "signature"}
     for event in history.all("entry"):
         entry, node = event["entry"], event["node"]
         if entry["is_order"] or entry["index"] in revoked:
@@ -45,7 +46,8 @@ def proofs_reach_their_targets(history: History) -> Findings:
         required = history.commands.get(entry["command"], {}).get("require_proof")
         is_short, is_long = size_on_air(entry) <= SURELY_SIGNED_BYTES, entry["size"] > ONE_FRAME_BYTES_MAX
         signed = required or entry["zone"] or is_short or is_long
-        if signed or node in history.reached(entry) or entry["proof"] == "signature":
+        shares_one = entry["proof"] == "in_pack" and (entry["stamp"], entry["console"]) in signed_frames
+        if signed or node in history.reached(entry) or entry["proof"] == "signature" or shares_one:
             yield unless(entry["authenticated"], f"node {node} did not authenticate {entry}")
         elif entry["proof"] == "none" or node != entry["console"]:
             yield unless(not entry["authenticated"], f"node {node} authenticated {entry}")

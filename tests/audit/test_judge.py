@@ -537,6 +537,15 @@ def test_a_state_and_another_states_battery_may_have_one_age_only_if_it_is_true(
     assert ("the table of units is true" in story.broken()) == caught
 
 
+@pytest.mark.parametrize("last_proof, authenticated, caught",
+                         [("signature", True, False), ("signature", False, True), ("macs", True, True)])
+def test_a_packed_command_is_proven_by_the_signature_of_its_frame(last_proof, authenticated, caught):
+    story = Story()
+    story.edit_entries("open", size=117, proof="in_pack", authenticated=authenticated)
+    story.edit_entries("close", proof=last_proof)
+    assert ("proofs reach their targets" in story.broken()) == caught
+
+
 def test_a_failed_run_is_summed_up_by_its_first_cause():
     verdicts = [Verdict("one order", 2, ["node 1 gave another"]), Verdict("everyone catches up", 1, ["it stuck"]),
                 Verdict("delivered once", 0, []), Verdict("prefix is kept", 1, [])]
