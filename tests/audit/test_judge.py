@@ -541,7 +541,7 @@ def test_a_state_and_another_states_battery_may_have_one_age_only_if_it_is_true(
                          [("signature", True, False), ("signature", False, True), ("macs", True, True)])
 def test_a_packed_command_is_proven_by_the_signature_of_its_frame(last_proof, authenticated, caught):
     story = Story()
-    story.edit_entries("open", size=117, proof="in_pack", authenticated=authenticated)
+    story.edit_entries("open", targets=[], size=117, proof="in_pack", authenticated=authenticated)
     story.edit_entries("close", proof=last_proof)
     assert ("proofs reach their targets" in story.broken()) == caught
 
