@@ -5,6 +5,8 @@ Each topic tells of one design decision: the problem, the options with their num
 
 [bugs/](bugs/README.md) has pages on single bugs, by cause, and [leads.md](leads.md) the suspicions that are still to be tried.
 
+The commits between `65145115` and `56c0dba4` were lost, and the latter holds their sum. So the hashes that topics of that time name do not resolve, and the code of the designs that were tried and reverted then is gone. Their descriptions and figures remain.
+
 Older topics say *parcel* for message, *piece* for fragment, *mark* for watermark, *frontier* for commit point, *lane* for source index, *batch* for generation, *recipe* for coding vector, *plea* for NACK, *round* for collection and *errand* for unicast.
 
 ## The order
