@@ -227,7 +227,7 @@ struct FullReportTest : BeliefsTest {
         }
         beliefs.hear_report(now, neighbour, full_report, {}, buffer, heavy);
         beliefs.compare_outlines(neighbour, full_report, slot, buffer,
-                                 {.through = first_stamp_of(far) + 1, .messages = 1});
+                                 {.through = first_stamp_of(far) + 1, .messages = 1}, asks_in_vain);
     }
 
     std::optional<std::pair<Generation, Generation>> offered() {
@@ -238,6 +238,7 @@ struct FullReportTest : BeliefsTest {
     NeighbourIndex neighbour = add_neighbour();
     Tally stuck_at{first_stamp_of(older) - 1, 0};
     CodingBuffer theirs = buffer;
+    bool asks_in_vain = false;
 };
 
 TEST_F(FullReportTest, EqualRowsDrawNoAnswer) {
@@ -255,6 +256,17 @@ TEST_F(FullReportTest, EqualRanksWithDifferentRowsAreFoundInAnyGeneration) {
 TEST_F(FullReportTest, VoidRowsDoNotHideALack) {
     fill_up(buffer, now, far, 0, 1);
     fill_up(theirs, now, far, 1, 4);
+    hear_full_report();
+    EXPECT_EQ(offered(), std::pair(far, far));
+}
+
+TEST_F(FullReportTest, RowsThatNeverComeDoNotHideALackEither) {
+    stuck_at.messages = 1;
+    fill_up(buffer, now, far, 0, 1);
+    fill_up(theirs, now, far, 1, 4);
+    hear_full_report();
+    EXPECT_FALSE(offered());
+    asks_in_vain = true;
     hear_full_report();
     EXPECT_EQ(offered(), std::pair(far, far));
 }

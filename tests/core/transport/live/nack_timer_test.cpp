@@ -46,6 +46,14 @@ TEST_F(NackTimerStory, ALackThatMendsItselfCostsNoNack) {
     EXPECT_FALSE(nack_timer.next_nack());
 }
 
+TEST_F(NackTimerStory, ARankThatStaysOutOfReachIsAskedForInVain) {
+    hear_rank(2);
+    EXPECT_FALSE(nack_timer.asks_in_vain(now + 10s));
+    EXPECT_TRUE(nack_timer.asks_in_vain(now + 30s));
+    get_rows(2);
+    EXPECT_FALSE(nack_timer.asks_in_vain(now + 30s));
+}
+
 TEST_F(NackTimerStory, ANodeThatKeepsOneStepBehindAFloodNeverNacks) {
     for (int rank = 1; rank < 100; ++rank) {
         hear_rank(rank + 1);
