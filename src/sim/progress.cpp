@@ -19,7 +19,7 @@ Problem blame(Mesh& mesh, NodeId node, std::string_view what) {
 Problem lag_of(Mesh& mesh, NodeId node) {
     const LogIndex longest = mesh.host(node).agreement().log().size();
     const NodeStatus status = mesh.status(node);
-    if (status.first_index > 1 && !mesh.host(node).disk().folder.may_start_late) {
+    if (status.first_index > mesh.host(node).disk().folder.first_index_max) {
         return blame(mesh, node, fmt::format("has skipped to entry {} unasked", status.first_index));
     }
     if (mesh.delivered_count(node) < longest && status.first_index <= longest) {

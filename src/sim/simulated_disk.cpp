@@ -46,7 +46,9 @@ void SimulatedDisk::apply_unsynced() {
     if (on_saved) {
         on_saved(*unsynced_);
     }
-    folder.may_start_late = folder.may_start_late || unsynced_->records.contains(log_late_start_key);
+    if (unsynced_->records.contains(log_late_start_key)) {
+        folder.first_index_max = any_first_index;
+    }
     for (auto& [key, value] : unsynced_->records) {
         if (value) {
             folder.records.insert_or_assign(key, std::move(*value));

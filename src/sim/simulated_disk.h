@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <limits>
 #include <unordered_set>
 
 #include "core/base/random.h"
@@ -23,13 +24,15 @@ private:
     std::unordered_set<Bytes, Hash> entries_;
 };
 
+inline constexpr LogIndex any_first_index = std::numeric_limits<LogIndex>::max();
+
 // All that a wipe empties and a rollback restores.
 struct SimulatedFolder {
     Records records;
     bool damaged = false;               // records have gone missing since the last write
     std::vector<const Bytes*> entries;  // by index; null if absent or damaged
     LogIndex cursor = 0;                // the last entry that the node's application took
-    bool may_start_late = false;        // it has held the order to start at the present
+    LogIndex first_index_max = 1;       // any, from an order to start at the present until that is spent
 };
 
 // A disk with a store on it, as core/port/disk.h describes one.

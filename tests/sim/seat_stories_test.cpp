@@ -320,6 +320,34 @@ TEST(SeatStory, UnitsThatStartAtThePresentLeaveTheirSeatsAndGetThemBackOnceEmpti
     EXPECT_TRUE(mesh.run_until([&] { return mesh.status(node(1)).voters_to_spare == 2; }, 3min));
 }
 
+// The fifth is one more than nine voters can spare.
+TEST(SeatStory, FourEmptiedVotersAndOneThatStartsAtThePresentPauseTheOrderAndForkNothing) {
+    Yard yard{12};
+    Mesh& mesh = yard.mesh;
+    ASSERT_TRUE(accepts(mesh));
+    ASSERT_TRUE(makes_progress(mesh));
+    const std::vector<std::string> before = mesh.delivered(node(1));
+    std::vector<NodeId> emptied = mesh.status(node(1)).voters;
+    std::erase(emptied, node(1));
+    emptied.resize(5);
+    switch_off(mesh, emptied);
+    for (const NodeId voter : emptied) {
+        mesh.act(ActionKind::wipe_disk, voter);
+        mesh.boot(voter);
+    }
+    mesh.call(emptied.back(), [](Node& gate, Instant now) { gate.start_at_present(now); });
+
+    EXPECT_FALSE(accepts(mesh, 5min));
+    EXPECT_EQ(mesh.delivered(node(1)), before);
+    for (const NodeId unit : mesh.nodes()) {
+        const NodeStatus status = mesh.status(unit);
+        EXPECT_TRUE(status.pause && !status.halted) << status.summary;
+        EXPECT_LE(status.newest_index, before.size());
+    }
+    ASSERT_TRUE(yard.office.go_on(node(1), emptied));
+    EXPECT_TRUE(makes_progress(mesh, 3min));
+}
+
 TEST(SeatStory, AConsoleThatRestartsCountsNoDeadVoterAsSpare) {
     Mesh mesh{field(yard_of(9), 1)};
     warm_up(mesh);

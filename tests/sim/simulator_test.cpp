@@ -187,7 +187,8 @@ TEST(Swarm, AFixedBatchFindsNothingAndReachesEveryRareBranch) {
     const SwarmResult bands = run_swarm({.seeds = 2, .threads = 2, .trial = {.traits = wide}});
     EXPECT_THAT(bands.failures, IsEmpty()) << "replay one with --trait sweeps";
     for (std::size_t branch = 0; branch < branch_names.size(); ++branch) {
-        EXPECT_GT(result.reached.at(branch) + bands.reached.at(branch), 0) << branch_names.at(branch);
+        const bool needs_a_band = branch == static_cast<std::size_t>(Branch::field_swept);
+        EXPECT_GT((needs_a_band ? bands : result).reached.at(branch), 0) << branch_names.at(branch);
     }
 }
 

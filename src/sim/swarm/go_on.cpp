@@ -58,10 +58,16 @@ std::vector<NodeId> GoOnOperator::destroy_voters(Duration limit) {
     seats_ = voters.size();
     shuffle(random_, voters);
     voters.resize(random_.chance(0.3) ? voters.size() : draw_count(random_, 1, voters.size()));
+    // What it has delivered in that view would be given up, and only the last act can judge two logs.
+    const auto is_alone_in_its_view = [&](NodeId voter) {
+        return mesh_.host(voter).is_running() && std::ranges::all_of(mesh_.running(), [&](NodeId other) {
+                   return other == voter || mesh_.status(other).view < mesh_.status(voter).view;
+               });
+    };
     std::vector<NodeId> gone;
     for (const NodeId voter : voters) {
         gone.push_back(voter);
-        if (mesh_.host(voter).config().role == Role::console ||
+        if (mesh_.host(voter).config().role == Role::console || is_alone_in_its_view(voter) ||
             !holds_together_without(plot_.scenario, gone)) {
             gone.pop_back();
             continue;

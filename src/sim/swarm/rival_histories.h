@@ -19,6 +19,9 @@ public:
     void play(const std::function<void()>& opening);
 
 private:
+    // A late order to abandon a history finds its unit in any state, even at work again.
+    enum class Timing : std::uint8_t { usual, interrupted, late };
+
     void note_the_past();
     void take_a_step();
     void cut_some_off();
@@ -26,7 +29,7 @@ private:
     void empty(NodeId node);
     void revoke_a_relay();
     // As `emberline go-on` does. Nothing if it would refuse, or if it is interrupted.
-    std::optional<History> go_on(NodeId node, bool is_interrupted = false);
+    std::optional<History> go_on(NodeId node, Timing timing = Timing::usual);
     [[nodiscard]] bool would_begin_history(NodeId node);
 
     void note(NodeId reader, HistoryName history, LogPosition position);
@@ -34,6 +37,7 @@ private:
     void check_logs();
     void check_that_one_accepts();
     [[nodiscard]] NodeId keep_a_side();
+    void visit_units(const History& kept);
     void bring_all_back();
     [[nodiscard]] std::optional<std::string> find_lag(NodeId keeper);
     void check_accepted(NodeId reader);

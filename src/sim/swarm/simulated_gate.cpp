@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/frame/command.h"
+#include "core/replica/log/log_records.h"
 #include "core/service/read/cursor.h"
 #include "core/service/receipt/own_commands.h"
 #include "daemon/api/documents.h"
@@ -161,10 +162,19 @@ void SimulatedGate::step() {
     if (!host.is_running()) {
         return;
     }
+    SimulatedFolder& folder = mesh_.host(unit_).disk().folder;
+    // Once the order is spent and the status shows its effect, it has skipped all that it may.
+    if (folder.first_index_max == any_first_index && !folder.records.contains(log_late_start_key) &&
+        host.sync_due() == forever) {
+        const NodeStatus status = host.status();
+        if (!status.disk_failing && status.is_late_start == (status.first_index > 1)) {
+            folder.first_index_max = status.first_index;
+        }
+    }
     if (host.boots() != boot_) {
         if (may_start_late_ && mesh_.delivered_count(unit_) == 0 && boot_ > 0 && may_start_late_()) {
             // A node that has heard the mesh already saves no order that the disk could see.
-            mesh_.host(unit_).disk().folder.may_start_late = true;
+            folder.first_index_max = any_first_index;
             mesh_.call(unit_, [](Node& node, Instant now) { std::ignore = node.start_at_present(now); });
         }
         start();

@@ -169,7 +169,8 @@ void Watch::see_node(NodeId node) {
         founding_.empty()) {
         budget_.close_founding();
     }
-    require(status.first_index <= 1 || node == late_starter_, "only a node that was told to starts late");
+    require(status.first_index <= mesh_.host(node).disk().folder.first_index_max,
+            "a node skips entries only on an order to start at the present");
     check_ages(node, status.delivered);
     reach(Branch::log_refilled, status.entries_refilled > 0);
     reach(Branch::disk_failing, status.disk_failing);

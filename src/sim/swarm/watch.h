@@ -20,7 +20,6 @@ public:
     void see_frame(const AirRecord& record);
     void see_action(const Action& action);
     void see_end();
-    void allow_late_start(NodeId node) { late_starter_ = node; }
 
 private:
     void check_ages(NodeId node, LogIndex delivered);
@@ -37,7 +36,6 @@ private:
     std::map<NoticeKey, std::uint64_t> first_proposals_;  // the round of each view's first
     std::map<NodeId, std::string> last_said_;
     std::uint64_t ages_checked_ = 0;
-    NodeId late_starter_ = no_node;
 };
 
 }  // namespace emberline

@@ -3,7 +3,10 @@
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>
 
+#include <deque>
 #include <ranges>
+
+#include "core/transport/mac/link_layer.h"
 
 namespace emberline {
 namespace {
@@ -103,6 +106,20 @@ RC_GTEST_PROP(CensusCodec, AnyReportOfLinksComesBackAndFitsAFrame, (std::uint64_
                                 .answers = {{gate, report}}};
     RC_ASSERT(decode_rider(encode_rider(rider)) == rider);
     RC_ASSERT(encode_rider(rider).size() <= census_rider_bytes_max);
+}
+
+TEST(CensusCodec, TheLargestRiderFitsAFrameBesideWhatHealthSays) {
+    const Origin origin{.view = 1U << 24U, .key = 4095, .history = 0xFFFF};
+    const auto body_bytes = [](std::size_t echoes, std::size_t consoles) {
+        // A clock's name and date, three counts, and those whom it answers.
+        const std::size_t health = (1 + echoes) * sizeof(ClockName) + 10 + consoles * sizeof(NodeId);
+        BitWriter body;
+        write_head(body, {.kind = FrameKind::rider, .committed_messages = std::uint64_t{1} << 35U});
+        body.blob(Bytes(health + census_rider_bytes_max));
+        return body.bytes().size();
+    };
+    EXPECT_LE(body_bytes(1, 4), introduced_bytes_max(origin));
+    EXPECT_LE(body_bytes(4, 4), body_bytes_max(origin, LabelForm::brief));
 }
 
 TEST(Census, AReplacementDoesNotTakeTheOldUnitsAcknowledgementForItsOwn) {
@@ -218,6 +235,33 @@ TEST_F(CensusRelay, WhatItHasAcknowledgedOutlastsALongJam) {
     relay.run_for(2min);
     EXPECT_LE(relay.run_for(3min).size(), 9U);
     EXPECT_EQ(taken_by(parent, 4min)[child], closed_at(9));
+}
+
+TEST(Census, ARowWhoseCallerIsGoneFallsSilentOnceTheCallHasEnded) {
+    std::deque<CensusRig> row;
+    for (int id = 2; id <= 9; ++id) {
+        row.emplace_back(static_cast<NodeId>(id), Role::relay);
+    }
+    const auto frames_in = [&](Duration length) {
+        int frames = 0;
+        for (; length > 0s; length -= 50ms) {
+            for (std::size_t from = 0; from < row.size(); ++from) {
+                for (const CensusPiggyback& said : row[from].run_for(50ms)) {
+                    ++frames;
+                    for (const std::size_t to : {from - 1, from + 1}) {
+                        if (to < row.size()) {
+                            row[to].hear(row[from].config.id, said);
+                        }
+                    }
+                }
+            }
+        }
+        return frames;
+    };
+    row.front().hear(console, {.call = {row.front().time(), console}});
+    frames_in(8min);
+    EXPECT_GT(frames_in(2min + 1s), 0);
+    EXPECT_EQ(frames_in(20min), 0);
 }
 
 TEST_F(CensusRelay, HavingGivenUpItsOwnAnswerItStillCarriesOthers) {
