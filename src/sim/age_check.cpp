@@ -12,7 +12,10 @@ void AgeCheck::submitted(NodeId console, const Submission& submission, TrueTime 
     const TrueTime deadline = submission.expiry ? given + pace.on_clock(*submission.expiry) : forever;
     const bool has_plain_key = !submission.retry_key.empty() && !submission.giver.value_or(Giver{}).is_token;
     Tries& tries = tries_[{console, digest_of(submission.payload)}];
-    tries = {std::min(tries.first_given, given), std::min(tries.first_deadline, deadline),
+    const TrueTime given_by = submission.has_unknown_wait
+                                  ? given
+                                  : now - pace.on_clock(std::max(submission.least_wait, Duration{}));
+    tries = {std::min(tries.given_by, given_by), std::min(tries.first_deadline, deadline),
              std::max(tries.last_deadline, deadline), std::min(tries.first_submitted, now),
              tries.may_outstay || submission.urgent || has_plain_key};
 }
@@ -37,7 +40,7 @@ void AgeCheck::check(const Entry& entry, const Freshness& freshness, TrueTime bi
         return;  // the mesh's own
     }
     const Tries& tries = found->second;
-    const Duration since_given = pace_.real(now - tries.first_given);
+    const Duration since_given = pace_.real(now - tries.given_by);
     demand(freshness.age_min <= since_given, "at least", freshness.age_min, since_given);
     // A restart ends every expiry, and a command may then be logged with no time left, so that it
     // stands.

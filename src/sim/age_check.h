@@ -22,7 +22,7 @@ public:
 private:
     // Any try with these bytes may be the one that made the entry.
     struct Tries {
-        TrueTime first_given = forever;
+        TrueTime given_by = forever;
         TrueTime first_deadline = forever;
         TrueTime last_deadline = -forever;
         TrueTime first_submitted = forever;

@@ -461,8 +461,7 @@ class Judge:
             if most < life:
                 self.expect(entry["expiry"] != "expired", "expired_too_soon", event, words)
             self.expect(entry["expired"] == (entry["expiry"] != "live"), "expired_unless_live", event, words)
-            is_least = entry["age_min_s"] <= self.at_most(self.dated(command), event["t"]) + waited
-            self.expect(is_least, "lower_bound_too_large", event, words)
+            self.expect(entry["age_min_s"] <= most, "lower_bound_too_large", event, words)
             if entry["age_max_s"] is not None:
                 self.expect(entry["age_max_s"] >= least, "upper_bound_too_small", event, words)
             disk = event["node"], event["disk"]

@@ -31,6 +31,17 @@ Stamp earliest_reading(const Entry& entry, Stamp view_start) {
     return entry.stamp - (entry.lead ? std::min<Stamp>(*entry.lead, lead_max) : lead_max);
 }
 
+// The wait that it tells is an upper bound. Only its span shows by when it had been given.
+Duration least_wait(const Entry& entry, Duration waited, Pace pace) {
+    if (!entry.span) {
+        return {};
+    }
+    // A break moves the span's end up, but not the one on its console's mesh time, which made the stamp.
+    const Stamp end = entry.span->on_clocks.empty() ? entry.span->end : entry.span->on_clocks.front().end;
+    return std::max(std::min(waited - rounding, pace.real(surely_passed(bounded(entry.stamp - end)))),
+                    Duration{});
+}
+
 }  // namespace
 
 Freshness gauge_age(ClockReading reading, Stamp view_start, const Entry& entry, Pace pace) {
@@ -40,7 +51,7 @@ Freshness gauge_age(ClockReading reading, Stamp view_start, const Entry& entry, 
     if (reading.least) {
         const Stamp ticks = bounded(*reading.least - entry.stamp) - lower_margin;
         const Duration passed = pace.real(surely_passed(ticks));
-        freshness.age_min = std::max(passed + std::max(waited - rounding, Duration{}), Duration{});
+        freshness.age_min = std::max(passed + least_wait(entry, waited, pace), Duration{});
         if (entry.expires_after_s && passed >= seconds{*entry.expires_after_s} + rounding) {
             freshness.expiry = Expiry::expired;
         }

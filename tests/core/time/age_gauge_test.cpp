@@ -59,6 +59,21 @@ TEST(AgeGauge, CountsTheWaitAtTheConsoleAndMarksWhatWasHeldUp) {
     EXPECT_TRUE(held_up.catch_up);
 }
 
+// As for a request that came at some time in its console's freeze of 20 s.
+TEST(AgeGauge, TheLowerBoundCountsOnlyTheWaitThatTheSpanProves) {
+    const auto age_min = [](std::optional<Span> span) {
+        return gauge_age(reads(31s), old_view,
+                         {.stamp = time_at(30s), .waited_s = 25, .span = std::move(span)})
+            .age_min;
+    };
+    EXPECT_LE(age_min(std::nullopt), 1s);
+    const Duration since_thaw = age_min(Span{time_at(5s), time_at(25s)});
+    EXPECT_GE(since_thaw, 5500ms);
+    EXPECT_LE(since_thaw, 6s);
+    const std::vector<ClockSpan> on_clocks{{ClockName{1}, {}, time_at(25s)}, {ClockName{2}, {}, 0}};
+    EXPECT_EQ(age_min(Span{time_at(29s), time_at(29s), on_clocks}), since_thaw);
+}
+
 TEST(AgeGauge, AnUnknownWaitDoesNotEndAnExpiry) {
     const Entry entry{
         .stamp = time_at(1s), .waited_s = waited_unknown, .long_wait_s = 300, .expires_after_s = 60};

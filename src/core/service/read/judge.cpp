@@ -67,10 +67,8 @@ void Judge::judge_standing(Entry& entry, NodeId unit) const {
 Freshness Judge::freshness(Instant now, const Entry& entry) const {
     if (entry.index <= from_.config.inheritance.entries) {
         // Its stamp is in another mesh's time, but is older than any folder of this one.
-        const std::chrono::seconds waited{entry.waited_s == waited_unknown ? 0
-                                                                           : std::max(entry.waited_s - 1, 0)};
-        return without_upper_bound(
-            entry, {.age_min = is_running() ? from_.installation.age_min() + waited : Duration{}});
+        return without_upper_bound(entry,
+                                   {.age_min = is_running() ? from_.installation.age_min() : Duration{}});
     }
     Freshness freshness = is_running() ? from_.gauge_age(now, entry) : without_upper_bound(entry);
     // An ordinary repair may refill the newest entry at once, and nothing supersedes that one.
