@@ -153,6 +153,13 @@ class Crews:
             await self._field.sleep(chance.choice([0.5, 3, 8]))
             console = chance.choice(self.in_reach) if chance.random() < 0.6 else console
 
+    async def review(self, console: int) -> None:
+        """What the console says of each of its commands, which includes those whose senders have given up."""
+        for line in (await self._field.ask(console, "/v1/commands", limit=4096)).lines:
+            if "ticket" in line and (name := name_of(line)):
+                self._field.note("listed", name=name, node=console, answered=self._field.now(),
+                                 answered_real=time.time(), **told(Reply(200, [line])))
+
     async def offer(self, steps: list[tuple[int, int]]) -> None:
         """Each step is a length and a rate. A few consoles are far busier than the rest."""
         field, at = self._field, self._field.now()

@@ -30,7 +30,7 @@ class Past:
         self.tries: dict[str, list[Fact]] = defaultdict(list)
         for attempt in self.all["try"]:
             self.tries[attempt["name"]].append(attempt)
-        self.answers = [attempt for attempt in self.all["try"] if "state" in attempt]
+        self.answers = [answer for answer in self.all["try"] + self.all["listed"] if "state" in answer]
         base = (self.all["final"] or [reader for reader in self.all["reader"] if reader["node"] == 1])
         self.log = [self.versions[number] for number in base[0 if self.all["final"] else -1]["versions"]]
         self.counted = {entry["name"]: entry for entry in reversed(self.log) if entry["verdict"] != "repeat"}
@@ -61,13 +61,19 @@ class Past:
         """By how much the one was truly given after the other, at least."""
         return float(self.commands[later["name"]]["not_before"] - self.commands[earlier["name"]]["t"])
 
-    def unseen_lag_s(self, entry: Fact) -> float:
-        """A console cannot know how far the medium fell behind its speed before that console's boot, so it dates a
-        retry from then too early. With real radios there is no such lag."""
+    def lag_s(self, entry: Fact, kind: str) -> float:
+        """How far a busy medium fell behind its speed, from when it was given until its console's last try or boot.
+        The first widens its span, and the second dates it too early. Real radios have no such lag."""
         given, last_try = self.commands[entry["name"]], self.tries[entry["name"]][-1]
-        return max((float((boot["real"] - given["real"]) * self.all["field"][0]["speed"] - (boot["t"] - given["t"]))
-                    for boot in self.all["boot"]
-                    if boot["node"] == entry["console"] and given["real"] < boot["real"] < last_try["real"]), default=0)
+        return max((float((fact["real"] - given["real"]) * self.all["field"][0]["speed"] - (fact["t"] - given["t"]))
+                    for fact in (self.tries[entry["name"]] if kind == "try" else self.all[kind])
+                    if fact["node"] == entry["console"] and given["real"] < fact["real"] <= last_try["real"]),
+                   default=0)
+
+    def doubt_s(self, *entries: Fact) -> float:
+        """How far apart they can have been given, and yet be in doubt."""
+        lag_s = max(self.lag_s(entry, "try") for entry in entries)
+        return math.inf if any(map(self.met_a_fault, entries)) else SURE_S + lag_s
 
     def met_a_fault(self, entry: Fact) -> bool:
         """Whether its console did, from shortly before it was given until its last answer."""
@@ -148,7 +154,7 @@ def spans_tell_the_true_order(past: Past) -> Findings:
         for one, other in itertools.permutations(past.at_gate(gate), 2):
             if is_surely_later(one, other):
                 lead_s = past.lead_s(other, one)
-                yield unless(lead_s < DOUBT_S or lead_s < DOUBT_S + past.unseen_lag_s(other),
+                yield unless(lead_s < DOUBT_S or lead_s < DOUBT_S + past.lag_s(other, "boot"),
                              f"{one} passes for later than {other}, and was given {lead_s:.2f} s before it")
 
 
@@ -160,8 +166,8 @@ def only_a_later_command_undoes(past: Past) -> Findings:
             is_older = past.commands[entry["name"]]["given_ms"] < past.commands[before["name"]]["given_ms"]
             lead_s, allowed_s = past.lead_s(before, entry), DOUBT_S if len(crews) == 2 else -math.inf
             if len(crews) == 2 and entry["urgent"] and not before["urgent"] and not is_surely_later(before, entry):
-                allowed_s = math.inf if past.met_a_fault(entry) or past.met_a_fault(before) else SURE_S
-            yield unless(not is_older or lead_s < allowed_s or lead_s < past.unseen_lag_s(before),
+                allowed_s = past.doubt_s(entry, before)
+            yield unless(not is_older or lead_s < allowed_s or lead_s < past.lag_s(before, "boot"),
                          f"at gate {gate}, {entry} undoes {before}, which is {lead_s:.2f} s later")
 
 
@@ -173,9 +179,8 @@ def a_command_loses_only_to_one_that_may_be_later(past: Past) -> Findings:
                 past.commands[entry["name"]]["real"] < past.incident["real"]
             if entry not in standing and not is_of_old_incident:
                 rivals = [one for one in standing if one["index"] < entry["index"] and not is_surely_later(entry, one)]
-                yield unless(entry["span"]["start"] is None and past.met_a_fault(entry) or any(
-                    past.lead_s(entry, one) < SURE_S or past.met_a_fault(one) or past.met_a_fault(entry)
-                    for one in rivals), f"{entry} is superseded at gate {gate} for no reason")
+                yield unless(any(past.lead_s(entry, one) < past.doubt_s(entry, one) for one in rivals),
+                             f"{entry} is superseded at gate {gate} for no reason")
 
 
 def whoever_loses_is_told(past: Past) -> Findings:
@@ -183,7 +188,9 @@ def whoever_loses_is_told(past: Past) -> Findings:
         entry = past.counted.get(answer["name"])
         if entry and answer["receipts"] and not past.may_be_given_up(answer["node"], answer["answered"]):
             lost = past.lost_at[entry["hash"]]
-            if answer["status"] == 200 and answer["wait"] != "queued":
+            if answer["kind"] == "listed" and answer["state"] == "accepted":
+                yield unless(lost == set(answer["superseded_at"] or []), f"{answer} is superseded at {lost}")
+            elif answer["status"] == 200 and answer.get("wait") in ("accepted", "confirmed"):
                 yield unless(not lost, f"{answer} is superseded at {lost}")
             elif answer.get("error") == "overtaken" or answer["superseded_at"]:
                 yield unless(lost and lost == set(answer["superseded_at"]), f"{answer} is superseded at {lost}")

@@ -59,6 +59,7 @@ class Story:
         await self._crews.finish()
         await field.until("every node has the whole log", self._is_level)
         await field.sleep(8 * field.settings.speed)
+        await asyncio.gather(*map(self._crews.review, field.consoles))
         field.note("rest", index=self._crews.read_to[self._base],
                    sectors=[await self._crews.sectors(console) for console in field.consoles],
                    histories=sorted({one["history"]["name"] for one in await self._statuses() if one}))
