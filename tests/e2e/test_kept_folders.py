@@ -28,10 +28,10 @@ ROSTER = """id,role,latitude,longitude,name,zone
 PASSING = {"age_s", "age_min_s", "age_max_s", "since_stamp_s", "expiry", "catch_up", "expired"}
 
 
-def send_history(console):
+def send_history(console, **options):
     return [console.send(b"sound siren", retry_key="first", wait="delivered"),
             console.send(b"close gate", retry_key="second", targets=1, if_quiet_since=0, expiry_s=3600,
-                         wait="delivered")]
+                         wait="delivered", **options)]
 
 
 def exported(kept):
@@ -98,7 +98,8 @@ def test_a_kept_mesh_has_its_names_and_conditions(console):
 def test_a_kept_register_signs_the_next_order_and_writes_new_bundles(kept, console, cli, tmp_path):
     shutil.copytree(kept / "register", tmp_path / "bundles", dirs_exist_ok=True)
     orders = console.status()["orders"]
-    count = {"format-4": 2, "format-5": 3}.get(kept.name, 1)  # its names, and then its added units, are orders too
+    # Its names, and then its added units, are orders too.
+    count = {"format-2": 1, "format-3": 1, "format-4": 2}.get(kept.name, 3)
     assert (orders["count"], orders["key"]) == (count, count)
     assert cli("revoke", "gate-2", "--data", console.data, "--json")["key"] == count + 1
     (tmp_path / "more.csv").write_text("id,role\n4,console\n")
@@ -117,12 +118,15 @@ def keep_folder(program, scratch):
         mesh.start_medium()
         mesh.start()
         [console] = mesh.consoles
-        send_history(console)
+        send_history(console, topic="none")
         run("provision", "roster.csv", "--data", console.data)
         run("provision", "roster.csv", "--rename", "--data", console.data)
         index = console.send(b"leave", targets="zone:north", subject="sector-3", wait="accepted")["index"]
         assert console.call("POST", f"/v1/log/{index}/failed", reason="jammed").status == 200
         console.send(b"long " * 40, targets="base", wait="delivered")
+        run("send", "close: for the night", "--to", "gate-2", "--urgent", "--data", console.data)
+        assert console.submit(b"open", targets="gate-2", waited_s=20).refusal == (409, "overtaken")
+        run("sector", "take", "sector-4", "--data", console.data)
         run("revoke", "gate-3", "--data", console.data)
         packed = [console.send(f"short {number}", wait="queued") for number in range(8)]
         eventually(lambda: console.command(packed[-1])["state"] == "accepted")
