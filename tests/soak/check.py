@@ -659,7 +659,8 @@ class Judge:
             other, began = self.entry_of(urgent), self.began(urgent)
             # By as much as the urgent one claims the longer wait, the order of arrival is in doubt.
             began -= max(urgent["query"].get("waited_s", 0) - older["query"].get("waited_s", 0), 0)
-            if not other or not self.standing(other) & self.standing(entry):
+            if not (other and {entry["index"], other["index"]} <= self.judged_whole
+                    and self.standing(other) & self.standing(entry)):
                 continue
 
             def words():

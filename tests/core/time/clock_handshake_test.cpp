@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "support/open_bug.h"
+
 namespace emberline {
 namespace {
 
@@ -45,6 +47,14 @@ TEST_F(Handshake, ANameIsTakenOnlyFromAHelloThatEchoesOnesOwn) {
     console.hear(relay);
     relay.hear(console);
     EXPECT_EQ(relay.clock.name(), console.clock.name());
+}
+
+// It waits for the next hello that it hears, and a relay says one every 36 s.
+TEST_F(Handshake, OpenBugAQuestionThatWasLostIsAskedAgain) {
+    relay.hear(console);
+    relay.hello();
+    ASSERT_TRUE(relay.handshake.awaits_echo());
+    expect_open_bug([&] { EXPECT_TRUE(relay.handshake.hello_due()); });  // known issue: clock-unshared
 }
 
 TEST_F(Handshake, ARecordedEchoCountsForNoneOfAMillionOtherBoots) {
