@@ -45,7 +45,6 @@ class History:
         self.commands = {command["command"]: command for command in self.all("command")}
         self.asks = grouped(self.all("ask"), "command")
         self.answers = grouped(self.all("answer"), "command")
-        self.readings = grouped((event for event in self.all("entry") if event["reader"]), "reader")
         # All that a console said of a command, asked or not.
         bodies = self.all("answer") + self.all("told")
         self.statements = by_time(e for e in bodies if "ticket" in e["body"] and not e["body"]["is_order"])
@@ -60,6 +59,11 @@ class History:
         self.swaps = [event for event in by_time(self.all("disk")) if event["change"] == "swap"]
         swapped = [event["node"] for event in self.swaps]
         self.enrolled: dict[int, int] = dict(zip(swapped[:1], known.get("enrolments", [])))
+        self._by_node = {kind: grouped(self.all(kind), "node") for kind in ("boot", "disk")}
+        told = {event["entry"]["index"]: event["entry"] for event in self.all("entry")
+                if event["entry"]["verdict"] != "unknown"}
+        self._kinds["entry"] = [self._without_doubt(event, told) for event in self.all("entry")]
+        self.readings = grouped((event for event in self.all("entry") if event["reader"]), "reader")
         self.handed_over = grouped(self.statements + self.all("entry"), "node")
         self.log: dict[int, Event] = {}  # Each index as it was first read, with all its targets.
         self.superseded: dict[int, set[int]] = defaultdict(set)  # The units, by any node's word.
@@ -69,7 +73,6 @@ class History:
             self.superseded[entry["index"]].update(entry["superseded_at"] or [])
         self.counted = {index: entry for index, entry in self.log.items() if entry["verdict"] != "repeat"}
         self.index_of = {entry["command"]: index for index, entry in self.counted.items()}
-        self._by_node = {kind: grouped(self.all(kind), "node") for kind in ("boot", "disk")}
         self.copied = {event["node"] for event in self.all("disk") if event["change"] == "copy"}
         self._skew_s = CLOCK_SKEW_S if len({event["clock"] for event in events}) > 1 else 0
         self._heard_at: dict[tuple[int, float | None], list[tuple[float, float]]] = defaultdict(list)
@@ -116,6 +119,15 @@ class History:
             precedes(status, ask) and not self.disk_changed(ask["node"], status["t"])
             for status in self.all("status") if status["node"] == ask["node"] and status["delivered"] >= enrolment
         )
+
+    def _without_doubt(self, reading: Event, told: dict[int, Event]) -> Event:
+        """A try that a new unit cannot prove may be a forged copy, so its retry reads `unknown` there."""
+        entry, unit = reading["entry"], reading["node"]
+        first = told.get(told.get(entry["index"], {}).get("repeat_of") or 0)
+        if (entry["verdict"] == "unknown" and first and first["index"] > self.enrolled.get(unit, first["index"])
+                and unit in named_by(first) and not self.is_by_old_unit(reading) and self.may_lack_mac(reading, first)):
+            return reading | {"entry": entry | {"verdict": "repeat", "repeat_of": first["index"]}}
+        return reading
 
     def revoked_from(self) -> float:
         """The index of the first order that voids a unit."""

@@ -546,6 +546,19 @@ def test_a_packed_command_is_proven_by_the_signature_of_its_frame(last_proof, au
     assert ("proofs reach their targets" in story.broken()) == caught
 
 
+@pytest.mark.parametrize("proof, node, enrolment, caught", [
+    ("macs", 2, 14, False), ("signature", 2, 14, True), ("macs", 1, 14, True), ("macs", 2, 15, True),
+])
+def test_only_a_new_unit_that_cannot_prove_the_first_try_may_doubt_a_repeat(proof, node, enrolment, caught):
+    story = RosterStory()
+    story.edit_entries("shut", proof=proof)
+    story.find("orders")[-1].update(enrolments=[enrolment])
+    reading = story.find("entry", node=node)[15]
+    reading.update(booted=story.find("disk")[0]["t"])
+    reading["entry"].update(verdict="unknown", repeat_of=None)
+    assert ("one order" in story.broken()) == caught
+
+
 def test_a_failed_run_is_summed_up_by_its_first_cause():
     verdicts = [Verdict("one order", 2, ["node 1 gave another"]), Verdict("everyone catches up", 1, ["it stuck"]),
                 Verdict("delivered once", 0, []), Verdict("prefix is kept", 1, [])]
