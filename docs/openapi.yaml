@@ -323,6 +323,7 @@ paths:
       summary: Send the steps that the log lacks, one after another, unless the run is called off. A step that may undo a later command is left out, and the error is then `overtaken`
       parameters:
         - $ref: "#/components/parameters/run"
+        - $ref: "#/components/parameters/plan"
         - $ref: "#/components/parameters/given"
         - $ref: "#/components/parameters/giver"
         - $ref: "#/components/parameters/timeout_s"
@@ -333,10 +334,10 @@ paths:
   /v1/runs/call-off:
     post:
       operationId: callRunOff
-      summary: Stop its sirens, and drop its steps that have not been carried out. With no `id` it is the last run of a plan, and that plan's earlier ones that are still open. If this console had yet to hear of the last, the error is `overtaken`
+      summary: Stop its sirens, and drop its steps that have not been carried out. With no `id`, do so for that plan's earlier runs too
       parameters:
-        - {name: id, in: query, schema: {type: integer, format: int64}}
-        - {name: plan, in: query, schema: {type: string}}
+        - $ref: "#/components/parameters/run"
+        - $ref: "#/components/parameters/plan"
         - $ref: "#/components/parameters/given"
         - $ref: "#/components/parameters/giver"
         - $ref: "#/components/parameters/timeout_s"
@@ -557,7 +558,8 @@ components:
   parameters:
     given: {name: given, in: query, schema: {type: string}, description: "`START..END`: the two readings of this console's clock between which the command was given. Each answer has a reading, `BOOT.MILLISECONDS`, in its header `Emberline-Clock`. START may be left out if it is unknown."}
     giver: {name: giver, in: query, schema: {type: string}, description: "`NAME.COUNT`, two whole numbers, for a client whose keys are no tokens. Its name is random, and its count rises with each command, as milliseconds do."}
-    run: {name: id, in: query, required: true, schema: {type: integer, format: int64}}
+    run: {name: id, in: query, schema: {type: integer, format: int64}, description: "With none, the console logs a note, and means the last run of a plan before that. If it had yet to hear of that run, the error is `overtaken`."}
+    plan: {name: plan, in: query, schema: {type: string}, description: "The last run of this plan."}
     index: {name: index, in: path, required: true, schema: {type: string}, description: "The entry's cursor or index."}
     after: {name: after, in: query, schema: {type: string}, description: Begin after the entry with this cursor.}
     state: {name: state, in: query, schema: {type: string, maxLength: 32}, description: "The unit's new state, which the receipt carries."}

@@ -32,7 +32,7 @@ Each has a test that failed on the code before it, but for `--timeout`.
 | fault | cause | rule now |
 | --- | --- | --- |
 | A call-off superseded a "close" | It was an urgent command of the topic `gate`, like any other. | A call-off is a rival only of the commands with its remark. |
-| A cut-off call-off reported the drill | The CLI chose "the last run" from an old log. That run needed nothing, so nothing showed the cut. | The console chooses, and logs a routine note beside the call-offs. It answers by the log up to that note, which is also behind its own queued runs. |
+| A cut-off call-off reported the drill | The CLI chose "the last run" from an old log. That run needed nothing, so nothing showed the cut. | The console chooses, and logs a routine note beside the call-offs. It answers by the log up to that note, which is also behind its own queued runs. `--finish` had the same fault, and has the same cure. |
 | A call-off dropped another plan's step | A siren's call-off was "stop", which ends everything. | Every unit gets `call-off`. A siren's `act` stops, unless its last move was another command's. |
 | `--finish` reopened gates | The step was dated anew. | A step is left out if one of its units has had a command of that topic since the run began. |
 | A test left a unit out | It took only units whose kind has the topic. | It takes all that would owe a report of `send`. |

@@ -108,34 +108,27 @@ ExitCode start(const RunOptions& options, const std::string& query, Token given,
         output);
 }
 
-std::string chosen(const RunOptions& options) {
-    return fmt::format("{}{}", options.name ? "&plan=" + url_encoded(*options.name) : "",
-                       options.id ? fmt::format("&id={}", *options.id) : "");
-}
-
 ExitCode resume(const RunOptions& options, Token given, Output& output) {
-    const std::vector<json> runs = options.node.ask_lines("/v1/runs?limit=1" + chosen(options));
-    if (runs.empty()) {
-        throw CommandFailure(ExitCode::negative,
-                             "this console's log has no such run in the present incident");
+    const std::string choice = fmt::format("{}{}", options.name ? "&plan=" + url_encoded(*options.name) : "",
+                                           options.id ? fmt::format("&id={}", *options.id) : "");
+    if (options.shows) {
+        const std::vector<json> runs = options.node.ask_lines("/v1/runs?limit=1" + choice);
+        return !runs.empty()
+                   ? follow(options, runs.front(), output)
+                   : throw CommandFailure(ExitCode::negative,
+                                          "this console's log has no such run in the present incident");
     }
-    const std::string target = "/v1/runs/finish?id=" + runs.front().at("id").dump();
-    return follow(options,
-                  options.shows
-                      ? runs.front()
-                      : ask_for_job(options.node, target, options.timeout, given, "Run this again."),
-                  output);
-}
-
-ExitCode call_off(const RunOptions& options, Token given, Output& output) {
-    const json last = ask_for_job(options.node, "/v1/runs/call-off?" + chosen(options), options.timeout,
-                                  given, "It may not be called off. Run this again.");
+    const std::string target =
+        fmt::format("/v1/runs/{}?{}", options.finishes ? "finish" : "call-off", choice);
+    const json last =
+        ask_for_job(options.node, target, options.timeout, given, "It is not decided yet. Run this again.");
     ExitCode gravest = follow(options, last, output);
-    for (const json& run :
-         options.node.ask_lines("/v1/runs?limit=16&stale&plan=" + url_encoded(last.value("name", "")))) {
-        if (!options.id && run.at("index") < last.at("index") && run.at("can_call_off") == true &&
-            !run.at("call_offs").empty()) {
-            gravest = std::max(gravest, follow(options, run, output));
+    if (options.calls_off && !options.id) {  // the plan's earlier runs too
+        for (const json& run :
+             options.node.ask_lines("/v1/runs?limit=16&stale&plan=" + url_encoded(last.value("name", "")))) {
+            const bool is_open = run.at("index") < last.at("index") && run.at("can_call_off") == true &&
+                                 !run.at("call_offs").empty();
+            gravest = is_open ? std::max(gravest, follow(options, run, output)) : gravest;
         }
     }
     return gravest;
@@ -144,7 +137,7 @@ ExitCode call_off(const RunOptions& options, Token given, Output& output) {
 ExitCode run(const RunOptions& options, Output& output) {
     const Token given = token_for_now();
     if (options.shows || options.finishes || options.calls_off) {
-        return (options.calls_off ? call_off : resume)(options, given, output);
+        return resume(options, given, output);
     }
     std::vector<json> plans = options.node.ask_lines("/v1/plans");
     std::erase_if(plans, [&](const json& plan) {

@@ -76,10 +76,11 @@ def test_a_cut_off_console_does_not_pass_an_earlier_call_off_for_that_of_the_las
     send_head(base, 7, [["gate-6", "gate", "open", 0]], wait="queued", expiry_s="never")
     patient = site.spawn("run", "--call-off", "--data", base.data, "--timeout", 3000, "--json")
     eventually(lambda: len(base.call("GET", "/v1/commands").lines) == 5 or patient.poll() is not None)
-    cli("run", "--call-off", "--data", base.data, "--timeout", 1, code=4)
+    for job in "--call-off", "--finish":
+        cli("run", job, "--data", base.data, "--timeout", 1, code=4)
     for node in others:
         node.start()
-    assert "run 7, is NOT called off" in patient.stdout.read() and patient.wait() == 1
+    assert "run 7, is left as it is" in patient.stdout.read() and patient.wait() == 1
 
 
 def test_a_call_off_leaves_another_plans_step_at_a_shared_siren(site, cli):
@@ -188,7 +189,7 @@ def test_a_bad_plan_is_refused_whole_with_its_line_and_cause(site, cli):
     faults = {"zone:nowhere,sound,": "nowhere", "canyon,sound,": "write zone:canyon", "gate-5,sound,": "topic",
               "zone:town,clsoe,": "is no action", "zone:town,close,soon": "whole number",
               "zone:town,close now,": "follows the action", "siren-3,stop,60": "siren-3 is in step 1 already",
-              "zone:town,close *=5,": "is no action", "gate-5,gate-6,close,": "whole number"}
+              "zone:town,close *=5,": "is no action", "gate-5,gate-6,close,": "whole number", ",close,": "no unit"}
     site.plans.write_text(PLANS + "".join(f"bad-{number},zone:canyon,sound,\nbad-{number},{line}\n"
                                           for number, line in enumerate(faults)))
     for number, cause in enumerate(faults.values()):

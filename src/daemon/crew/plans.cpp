@@ -22,7 +22,8 @@ constexpr std::size_t head_bytes_max = command_bytes_max - 16;  // its subject c
 // It makes the checks that sending would, so that no plan stops halfway. `words` are a command as in `send`.
 void add_step(CheckedPlan& checked, const std::string& to, std::string_view words, std::uint32_t start_s,
               const RosterLog& roster) {
-    const Targets targets = parse_targets(to, roster);
+    const Targets targets =
+        to.empty() ? throw InputError("it names no unit or zone") : parse_targets(to, roster);
     const Submission submission{.payload = {words.begin(), words.end()},
                                 .targets = targets.units,
                                 .zone = targets.zone,

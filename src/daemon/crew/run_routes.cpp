@@ -73,24 +73,13 @@ bool has_later(const Run& run, const Step& step, NodeId unit, LogIndex last, Nod
     return !found || found->has_gap || found->last.contains(step.topic);
 }
 
-struct Choice {
-    std::optional<RunId> id;
-    std::optional<std::string> name;
-
-    // A test only if it is named.
-    bool operator()(const Run& run) const {
-        return id.value_or(run.id) == run.id &&
-               (name ? plain_name(*name) == run.plan.name : id || !run.plan.is_test);
-    }
-};
+RunChoice choice_in(const HttpRequest& request) {
+    const QueryOptions options{request, {"id", "plan", "given", "giver", "timeout_s"}};
+    return {id_in(options), options.text("plan")};
+}
 
 LogIndex last_index(const std::vector<ErrandEnd>& ends) {
     return ends.empty() ? 0 : std::ranges::max_element(ends, {}, &ErrandEnd::index)->index;
-}
-
-HttpResponse no_such_run() {
-    return error_response(HttpStatus::not_found, "not_found",
-                          "this console's log has no such run in the present incident");
 }
 
 }  // namespace
@@ -128,7 +117,7 @@ void RunRoutes::list(const HttpRequest& request, const ExchangePointer& exchange
     if (auto refusal = refusal_until_caught_up(host_.node(), options)) {
         return exchange->reply(std::move(*refusal));
     }
-    const Choice choice{id_in(options), options.text("plan")};
+    const RunChoice choice{id_in(options), options.text("plan")};
     const std::uint64_t limit =
         std::min(options.whole_number("limit", 1).value_or(listed_default), listed_max);
     reader_.read(exchange, 0, [=, this, is_limited = options.text("limit").has_value()](Node&, Instant now) {
@@ -139,7 +128,8 @@ void RunRoutes::list(const HttpRequest& request, const ExchangePointer& exchange
         std::deque<Run> runs;
         for (const Run& run : runs_.newest_first()) {
             const bool is_last = &run == &runs_.newest_first().front() && !choice.id && !choice.name;
-            if (is_last || (choice(run) && (runs.size() < limit || std::ranges::any_of(run.sent, waits)))) {
+            if (is_last ||
+                (choice.fits(run) && (runs.size() < limit || std::ranges::any_of(run.sent, waits)))) {
                 runs.push_back(run);
             }
         }
@@ -229,13 +219,13 @@ void RunRoutes::start(const HttpRequest& request, const ExchangePointer& exchang
             return exchange->reply(std::move(*ends.front().refusal));
         }
         const LogIndex last = last_index(ends);
-        with_run(exchange, id, last, [=, this](const Run& run, Node&, Instant now) {
+        with_run(exchange, {id}, last, [=, this](const Run& run, Node&, Instant now) {
             if (run.plan != checked.plan) {
                 exchange->reply(error_response(
                     HttpStatus::conflict, "key_reused",
                     fmt::format("run {} has other steps; to start a new one, give no id", id)));
             } else if (is_first_try) {
-                exchange->reply({.body = to_line(table_.document(run, now))});
+                exchange->reply(response(run, now));
             } else {
                 send_next_step(request, exchange, id, last, tries_max);
             }
@@ -243,28 +233,63 @@ void RunRoutes::start(const HttpRequest& request, const ExchangePointer& exchang
     });
 }
 
-void RunRoutes::with_run(const ExchangePointer& exchange, RunId id, LogIndex index,
+HttpResponse RunRoutes::response(const Run& run, Instant now) {
+    return {.body = to_line(table_.document(run, now))};
+}
+
+void RunRoutes::with_run(const ExchangePointer& exchange, const RunChoice& choice, LogIndex index,
                          std::function<void(const Run&, Node&, Instant)> then) {
     reader_.read(exchange, index, [=, this, then = std::move(then)](Node& node, Instant now) {
-        const Run* const run = runs_.find(id);
+        const Run* const run = runs_.last(choice);
         if (run == nullptr) {
-            return exchange->reply(no_such_run());
+            return exchange->reply(
+                error_response(HttpStatus::not_found, "not_found",
+                               "this console's log has no such run in the present incident"));
         }
         table_.refresh(*run);
         then(*run, node, now);
     });
 }
 
+// The last run may be beyond a cut, or in this console's own queue. So a note goes with the errands, and the
+// log up to that decides. Nobody can have meant a run that comes to light only then.
+void RunRoutes::with_last_run(const HttpRequest& request, const ExchangePointer& exchange,
+                              const RunChoice& choice, std::vector<Errand> errands,
+                              const std::function<void(const Run&, Instant)>& then) {
+    if (!choice.id) {
+        errands.push_back(
+            {"which run is the last?", {{"subject", std::string{run_subject}}, {"wait", "delivered"}}, true});
+    }
+    const auto go_on = [=, known = reader_.through()](const Run& run, Node&, Instant now) {
+        if (run.head.index <= known) {
+            return then(run, now);
+        }
+        exchange->reply(error_response(HttpStatus::conflict, "overtaken",
+                                       fmt::format("{}, run {}, is left as it is, since this console has "
+                                                   "only now heard of it; if you mean it, ask again",
+                                                   printable(run.plan.name), run.id)));
+    };
+    errands_.send_all(request, std::move(errands), [=, this](std::vector<ErrandEnd> ends) {
+        const auto lost =
+            std::ranges::find_if(ends, [](const ErrandEnd& end) { return end.refusal.has_value(); });
+        lost != ends.end() ? exchange->reply(std::move(lost->refusal.value()))
+                           : with_run(exchange, choice, last_index(ends), go_on);
+    });
+}
+
 void RunRoutes::finish(const HttpRequest& request, const ExchangePointer& exchange) {
-    const std::optional<RunId> id = id_in(QueryOptions{request, {"id", "given", "giver", "timeout_s"}});
-    send_next_step(request, exchange, id ? *id : throw InputError("give the run's id"), 0, tries_max);
+    reader_.read(exchange, 0, [=, this, choice = choice_in(request)](Node&, Instant) {
+        with_last_run(request, exchange, choice, {}, [=, this](const Run& run, Instant) {
+            send_next_step(request, exchange, run.id, 0, tries_max);
+        });
+    });
 }
 
 // The condition overrides the step if its first try, another console's or a call-off gets into the log before
 // it. A first try that comes after it was given earlier, and is superseded.
 void RunRoutes::send_next_step(const HttpRequest& request, const ExchangePointer& exchange, RunId id,
                                LogIndex index, int tries) {
-    with_run(exchange, id, index, [=, this](const Run& run, Node& node, Instant now) {
+    with_run(exchange, {id}, index, [=, this](const Run& run, Node& node, Instant now) {
         // A step is as old as its run, so it must undo nothing that has been given since.
         std::string barred;
         const auto may_go = [&](std::size_t place) {
@@ -285,7 +310,7 @@ void RunRoutes::send_next_step(const HttpRequest& request, const ExchangePointer
         }
         if (place == end) {
             return exchange->reply(
-                barred.empty() ? HttpResponse{.body = to_line(table_.document(run, now))}
+                barred.empty() ? response(run, now)
                                : error_response(HttpStatus::conflict, "overtaken",
                                                 printable(barred) + "send what is still wanted yourself"));
         }
@@ -316,50 +341,21 @@ void RunRoutes::send_next_step(const HttpRequest& request, const ExchangePointer
     });
 }
 
-// It acts at once on the last run that this console knows. But a later one may be beyond a cut, or in this
-// console's own queue. So it logs a note too, and answers by the log up to that.
 void RunRoutes::call_off(const HttpRequest& request, const ExchangePointer& exchange) {
-    const QueryOptions options{request, {"id", "plan", "given", "giver", "timeout_s"}};
-    const Choice choice{id_in(options), options.text("plan")};
-    const auto answer = [=, this](LogIndex known, Node&, Instant now) {
-        const auto last = std::ranges::find_if(runs_.newest_first(), choice);
-        if (last == runs_.newest_first().end()) {
-            return exchange->reply(no_such_run());
-        }
-        table_.refresh(*last);
-        exchange->reply(
-            last->head.index <= known
-                ? HttpResponse{.body = to_line(table_.document(*last, now))}
-                : error_response(HttpStatus::conflict, "overtaken",
-                                 fmt::format("{}, run {}, is NOT called off, since this console has only now "
-                                             "heard of it; to call it off, ask again",
-                                             printable(last->plan.name), last->id)));
-    };
-    reader_.read(exchange, 0, [=, this](Node&, Instant) {
-        const std::deque<Run>& runs = runs_.newest_first();
-        const auto last = std::ranges::find_if(runs, choice);
+    reader_.read(exchange, 0, [=, this, choice = choice_in(request)](Node&, Instant) {
+        const Run* const last = runs_.last(choice);
         const auto is_open = [this](const auto& each) { return table_.is_open(each.second); };
         std::vector<Errand> errands;
         // Two crews may each have started the plan, and a gate holds both their steps.
-        for (const Run& run : runs) {
-            if (&run == &*last ||
-                (choice(run) && run.plan.name == last->plan.name &&
+        for (const Run& run : runs_.newest_first()) {
+            if (&run == last ||
+                (choice.fits(run) && run.plan.name == last->plan.name &&
                  (run.sent.size() < run.plan.steps.size() || std::ranges::any_of(run.sent, is_open)))) {
                 add_call_offs(run, errands);
             }
         }
-        if (!choice.id) {
-            errands.push_back({std::string{call_off_action},
-                               {{"subject", std::string{run_subject}}, {"wait", "delivered"}},
-                               true});
-        }
-        errands_.send_all(
-            request, std::move(errands), [=, this, known = reader_.through()](std::vector<ErrandEnd> ends) {
-                const auto lost =
-                    std::ranges::find_if(ends, [](const ErrandEnd& end) { return end.refusal.has_value(); });
-                lost != ends.end() ? exchange->reply(std::move(lost->refusal.value()))
-                                   : reader_.read(exchange, last_index(ends), std::bind_front(answer, known));
-            });
+        with_last_run(request, exchange, choice, std::move(errands),
+                      [=, this](const Run& run, Instant now) { exchange->reply(response(run, now)); });
     });
 }
 

@@ -23,10 +23,13 @@ public:
 private:
     [[nodiscard]] CheckedPlan chosen_plan(const QueryOptions& options) const;
     // Once the log has `index`. Refuses the request if there is no such run.
-    void with_run(const ExchangePointer& exchange, RunId id, LogIndex index,
+    void with_run(const ExchangePointer& exchange, const RunChoice& choice, LogIndex index,
                   std::function<void(const Run&, Node&, Instant)> then);
+    void with_last_run(const HttpRequest& request, const ExchangePointer& exchange, const RunChoice& choice,
+                       std::vector<Errand> errands, const std::function<void(const Run&, Instant)>& then);
     void send_next_step(const HttpRequest& request, const ExchangePointer& exchange, RunId id, LogIndex index,
                         int tries);
+    [[nodiscard]] HttpResponse response(const Run& run, Instant now);
     void add_call_offs(const Run& run, std::vector<Errand>& errands);
     void add_tables(const ExchangePointer& exchange, std::deque<Run> runs, std::string lines);
     void seek_receipts(const Run& run, Node& node, Instant now);

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "core/base/short_text.h"
 #include "daemon/words/instruction.h"
 
 namespace emberline {
@@ -50,7 +51,7 @@ std::string step_text(RunId id, std::size_t place, const Step& step) {
 
 void Runs::add(Entry entry) {
     if (entry.topic.empty()) {
-        if (std::optional<Run> run = read_head(entry); run && find(run->id) == nullptr) {
+        if (std::optional<Run> run = read_head(entry); run && last({run->id}) == nullptr) {
             runs_.push_front(std::move(*run));
             runs_.resize(std::min(runs_.size(), runs_kept));
         }
@@ -72,8 +73,13 @@ void Runs::add(Entry entry) {
     }
 }
 
-const Run* Runs::find(RunId id) const {
-    const auto run = std::ranges::find(runs_, id, &Run::id);
+bool RunChoice::fits(const Run& run) const {
+    return id.value_or(run.id) == run.id &&
+           (name ? plain_name(*name) == run.plan.name : id || !run.plan.is_test);
+}
+
+const Run* Runs::last(const RunChoice& choice) const {
+    const auto run = std::ranges::find_if(runs_, [&](const Run& each) { return choice.fits(each); });
     return run == runs_.end() ? nullptr : &*run;
 }
 

@@ -38,6 +38,14 @@ struct Run {
     std::multimap<std::size_t, Entry> call_offs;
 };
 
+// With neither, any run of a plan.
+struct RunChoice {
+    std::optional<RunId> id;
+    std::optional<std::string> name;
+
+    [[nodiscard]] bool fits(const Run& run) const;
+};
+
 [[nodiscard]] std::string head_text(RunId id, const Plan& plan);
 // Its remark names the run and the step.
 [[nodiscard]] std::string step_text(RunId id, std::size_t place, const Step& step);
@@ -46,7 +54,7 @@ class Runs {
 public:
     // Takes the subject's entries that apply, in order. It passes over any that is none of the above.
     void add(Entry entry);
-    [[nodiscard]] const Run* find(RunId id) const;
+    [[nodiscard]] const Run* last(const RunChoice& choice) const;
     [[nodiscard]] const std::deque<Run>& newest_first() const { return runs_; }
 
 private:
