@@ -62,3 +62,16 @@ Each has a test that failed on the code before it, but for `--timeout`.
 A sector's name goes by its look, as the roster's check of names does. A `--timeout` counts for the whole job. A battery's level may come from its charge or energy. A blank message is refused, an unknown zone is named, and a start may be written `15.0`.
 
 A mistyped action after a topic, as in `gate clsoe`, still passes a plan's check. Only the unit's `act` knows its actions, and they are not on the air.
+
+### Could the core go by fields alone?
+
+It would need a mark for a call-off, and a field that a step shares with it. The subject is `run` for all runs, since the reader follows it. Keys differ with the words. The giver is left out where it would cost a frame, and a plain request has none. A new field would change the air. So the core compares the words. The hash covers them as they travel, and every bundle has the same dictionary. Entries of earlier releases have no span, and are nobody's rivals.
+
+## A second trial
+
+The same kind of tester played 25 scenes on the mended code. No answer was wrong, and no unit moved wrongly.
+
+- A siren confirmed a call-off only when another plan's sound had ended, which may take an hour. It now does so meanwhile.
+- A run that is queued at a cut-off console still cannot be withdrawn. The call-off ends with 4, or names the run after the heal.
+- A later timed step replaces an earlier unsafe one as it arrives, so calling the later plan off does not bring that back.
+- A unit of unknown kind is in both steps of a test, so only `--topic` lets it pass.

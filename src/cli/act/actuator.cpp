@@ -55,6 +55,10 @@ bool only_lacks(const NodeView& view, LogIndex index) {
     return index < view.first_index || (index > view.delivered && !view.is_caught_up);
 }
 
+bool is_only_call_off(const Pending& command) {
+    return command.request.action == call_off_action && command.seen.applies;
+}
+
 // A siren that may be sounding can be called off only by stopping it. But another command's sound goes on.
 std::string action_of(const Pending& command, const TopicState& state) {
     if (!is_call_off(siren_topic, command.payload)) {
@@ -517,8 +521,8 @@ void Actuator::note_times(Pending& command) const {
 void Actuator::obey_call_offs() {
     std::vector<Pending> kept;
     for (Pending& command : state_.commands) {
-        const bool is_all = command.request.action == call_off_action;
-        const bool calls_off = command.seen.applies && (is_all || is_call_off(siren_topic, command.payload));
+        const bool calls_off =
+            is_only_call_off(command) || (command.seen.applies && is_call_off(siren_topic, command.payload));
         for (Pending& earlier : calls_off ? std::span{kept} : std::span<Pending>{}) {
             if (!earlier.moved_in && earlier.seen.reported != Outcome::done &&
                 !is_call_off(siren_topic, earlier.payload) &&
@@ -526,7 +530,7 @@ void Actuator::obey_call_offs() {
                 earlier.request.fault = earlier.may_have_happened ? "interrupted" : "called off";
             }
         }
-        if (!calls_off || !is_all) {
+        if (!is_only_call_off(command)) {
             kept.push_back(std::move(command));
             continue;
         }
@@ -747,6 +751,12 @@ bool Actuator::must_stop(const Pending& running) {
                 return true;
             }
         }
+    }
+    // An event that is done may sound on for an hour, while a crew waits to hear that another is called off.
+    const bool is_done =
+        state_.topic.once && std::ranges::count(state_.commands, running.cursor, &Pending::cursor) == 0;
+    if (is_done && std::ranges::any_of(state_.commands, is_only_call_off)) {
+        std::ignore = settle();
     }
     save();
     return false;

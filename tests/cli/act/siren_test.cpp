@@ -69,6 +69,22 @@ TEST_F(Siren, ACallOffDropsItsWaitingCommandAndStopsInDoubt) {
     EXPECT_THAT(reports, testing::UnorderedElementsAre("1 called off", "2 done", "3 done"));
 }
 
+TEST_F(Siren, ACallOffOfAWaitingCommandIsConfirmedWhileAnotherSoundsOn) {
+    keeps_moving = [&] {
+        if (++now_s == 10) {
+            add("sound *=600: run 8 step 1");
+            add("siren call-off: run 8 step 1");
+        }
+        if (now_s == 19) {
+            EXPECT_THAT(reports, testing::UnorderedElementsAre("1 done", "2 called off", "3 done"));
+        }
+        return now_s < 20;
+    };
+    add("sound: run 7 step 1");
+    step();
+    EXPECT_EQ(std::pair(moves, now_s), std::pair(Words{"sound"}, 20.0));
+}
+
 TEST_F(Siren, ACallOffCutsItsSoundShort) {
     keeps_moving = [&] {
         if (++now_s == 10) {
