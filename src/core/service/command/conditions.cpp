@@ -37,7 +37,11 @@ bool Conditions::judge_next(const Entry& entry, StoredEntry& stored) {
             newest = std::max(newest, last_named(key));
         }
         const LogIndex base = entry_store_.state().base.index;
-        const bool is_plain = newest > *since && !compares_texts(entry) && (base == 0 || newest <= base);
+        // An entry of unknown verdict may be a repeat, which overrides nothing.
+        const bool is_plain =
+            newest > *since && !compares_texts(entry) &&
+            (newest <= base ||
+             (base == 0 && entry_store_.peek(newest).value_or(StoredEntry{}).verdict != Verdict::unknown));
         verdict = is_plain ? Verdict::overridden : read_back(entry, std::min(newest, index - 1));
         if (!verdict) {
             return false;

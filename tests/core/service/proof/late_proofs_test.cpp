@@ -102,6 +102,15 @@ TEST_F(AtAReplacement, AForgedCopyMakesNoCommandARepeat) {
     EXPECT_EQ(entry_at(command(own_key(), 2)).verdict, Verdict::applies);
 }
 
+// Every other node calls the retry a repeat, which overrides nothing.
+TEST_F(AtAReplacement, ARetryInDoubtDoesNotSurelyOverrideACondition) {
+    enrol();
+    const LogIndex first = command(old_key, 1);
+    command(own_key(), 1);
+    const Entry guarded{.console = sender, .payload = {'y'}, .targets = {gate}, .if_quiet_since = first};
+    EXPECT_EQ(entry_at(order(guarded)).verdict, Verdict::unknown);
+}
+
 TEST_F(AtAReplacement, ARetryOfTheOldUnitsCommandIsARepeat) {
     command(old_key, 1);
     enrol();
