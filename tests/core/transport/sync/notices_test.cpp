@@ -235,6 +235,47 @@ TEST(Notices, NeighboursOfANodeThatRefusesANoticeFallNearlySilent) {
     EXPECT_LE(frames_in_a_late_minute(mesh), 20);
 }
 
+// They can keep no notice until they have a view, and so ask for all of them again and again.
+TEST(Notices, EmptiedNeighboursThatAskForThemDoNotStarveTheirOwnCheckpoint) {
+    constexpr Duration cycle = 280ms;  // in which each has one slot
+    Instant now{};
+    std::deque<FakeNode> nodes;
+    std::deque<Repair> repairs;
+    for (std::uint16_t id = 1; id <= 6; ++id) {
+        repairs.emplace_back(nodes.emplace_back(NodeId{id}).context(now));
+        nodes.back().refuses_notices = true;
+    }
+    nodes[0].view.number = 5;
+    nodes[0].checkpoint_bytes = 1500;
+    for (std::uint16_t author = 1; author <= 20; ++author) {
+        nodes[0].notices.post(notice(Topic::key_page, author, 200));
+    }
+    const auto speak = [&](std::size_t from, std::size_t first, std::size_t last) {
+        BitWriter packet;
+        if (repairs[from].poll(now) != Urgency::none) {
+            repairs[from].compose(now, packet);
+        }
+        for (std::size_t to = first; to <= last; ++to) {
+            repairs[to].hear_summary(now, nodes[from].config.id, repairs[from].summary());
+            if (BitReader in(packet.bytes()); !packet.bytes().empty()) {
+                EXPECT_TRUE(repairs[to].hear(now, nodes[from].config.id, in));
+            }
+        }
+    };
+    for (; now < Instant{2min}; now += cycle) {
+        speak(0, 1, 0);  // to nobody, until its own floods have ended
+    }
+    for (; now < Instant{7min}; now += cycle) {
+        speak(0, 1, 5);
+        for (std::size_t emptied = 1; emptied <= 5; ++emptied) {
+            speak(emptied, 0, 0);
+        }
+    }
+    for (const FakeNode& node : nodes) {
+        EXPECT_EQ(node.view.number, 5U);
+    }
+}
+
 TEST(Notices, AMeshInAgreementSendsNothing) {
     RepairMesh mesh(5, 5);
     EXPECT_EQ(frames_in_a_late_minute(mesh), 0);
