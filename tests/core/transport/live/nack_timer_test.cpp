@@ -48,9 +48,11 @@ TEST_F(NackTimerStory, ALackThatMendsItselfCostsNoNack) {
 
 TEST_F(NackTimerStory, ARankThatStaysOutOfReachIsAskedForInVain) {
     hear_rank(2);
-    EXPECT_FALSE(nack_timer.asks_in_vain(now + 10s));
+    EXPECT_FALSE(nack_timer.asks_in_vain(now + 30s));
+    send_nack(4);
+    EXPECT_FALSE(nack_timer.asks_in_vain(now));
     EXPECT_TRUE(nack_timer.asks_in_vain(now + 30s));
-    get_rows(2);
+    nack_timer.note_progress();
     EXPECT_FALSE(nack_timer.asks_in_vain(now + 30s));
 }
 
