@@ -415,6 +415,7 @@ class Judge:
                     "frozen_request_is_fresh" if any(a - 1 < (sent or 0) < b for a, b in frozen)
                     else "held_condition_is_fresh" if "if_quiet_since" in command["query"] else "age_too_small"
                 )
+                command["dated"] = self.dated(command)
                 stamped = min([self.seen[index]] + [e["t"] for e, a in command["told"] if a["stamp"] == entry["stamp"]])
                 facts[index] = command, self.began(command), min(stamped, self.taken_by(command)), stamped, sent
         for event, entry in self.readings:
@@ -440,7 +441,8 @@ class Judge:
                 )
             if age is not None:
                 self.expect(age >= least, "age_too_small_after_new_medium" if dark else "age_too_small", event, words)
-                self.expect(age <= most + waited + 7 * self.slow, "age_too_large", event, words)
+                since_dated = event["t"] - command["dated"] + waited
+                self.expect(age <= since_dated + 7 * self.slow, "age_too_large", event, words)
                 if sent and aimed and not dark:
                     self.expect(age >= self.at_least(sent, event["t0"]) + waited, command["delay"], event, words)
             if not dark and (age is None or self.at_least(self.seen[entry["index"]], event["t0"]) > 14 * self.slow):
