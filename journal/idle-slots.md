@@ -63,7 +63,7 @@ The [joint comparison](second-changes-together.md) found `hilltop-40` collapsing
 
 The runs ended 40 s after their load. By then the first two rows had under 1,900 commands everywhere on five and four seeds, and the last two on none. Seeds 942000 to 942007 mostly ran out of time, 942003 too in all but the first row. Three of them gave 19.2, 21.3 and 22.0 by the last row's rule.
 
-The frames were not traced. A guess is that ground with only 22 slots lags everywhere at once, so that all take each other's. The last row is the mend, and is in the product: one more condition in `IdleSlots::is_laggard`, that the neighbour's `claims_heard` is 0. It takes the rule from a neck under a hill, such as incident 11 of seed 77312, which was not played again.
+The frames were not traced. A guess is that ground with only 22 slots lags everywhere at once, so that all take each other's. The last row is the mend, and is in the product: one more condition in `IdleSlots::is_laggard`, that the neighbour's `claims_heard` is 0. Played again on the product, with loads that are drawn a little differently, seeds 942008 and 942010 went from 9.9 and 2.0 to 20.4 and 17.9. It takes the rule from a neck under a hill, such as incident 11 of seed 77312, which was not played again.
 
 **The mend tripped `NeckStory.AHillKeepsUp…`,** whose first seed went from 3.4 to 16.5 s. On 24 fresh seeds both builds missed twice, so that was luck. But on seed 470317 neither build ever got the load to one hill, and the retrial does not excuse that. The hill lacked 64 entries, and fetched none for 58 s, 35 of them in idle air.
 

@@ -60,7 +60,7 @@ Twenty runs of the testers' scripts for histories ended with no loss and no doub
 
 So histories have had about 4,500 of their 20,000 seeds, and commands about 16,000. Few ran on the mended build.
 
-**The faithful remedy found a stop, at seed 46.** One unit went on alone after changes of key, and its five neighbours were emptied. They asked it for notices that they could not keep without a view. Those go before a checkpoint, and took all its slots for an hour. A node now answers no inventory from two views back while it owes a checkpoint. With that rule at that node alone, the same run passes. No story holds it: ten small scenes did not bring the stop about, and the rule itself sends seed 46 another way.
+**The faithful remedy found a stop, at seed 46.** One unit went on alone after changes of key, and its five neighbours were emptied. They asked it for notices that they could not keep without a view. Those go before a checkpoint, and took all its slots for an hour. A node now answers no inventory from two views back while it owes a checkpoint. With that rule at that node alone, the same run passes. Ten small scenes did not bring the stop about, and the rule itself sends seed 46 another way. [A test of repair alone](strict-search.md#two-rules-that-had-no-test) now holds it.
 
 ## Each format is stated once
 

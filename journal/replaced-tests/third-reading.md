@@ -34,3 +34,5 @@ The first three rows could hide a wrong answer, and the fourth lets a known loss
 The race through a cut is `test_a_take_that_waited_in_a_cut_while_another_won_is_answered_with_the_holder`, and the retry's test checks both consoles' answers again.
 
 The take that is not proved has two halves. `Sectors.ASignedTake...` shows which entries leave doubt, and `test_a_console_that_cannot_judge_a_take...` that a console in doubt neither lists nor grants. That console lacks the take altogether, so no test plays the one line of `KindReader` that joins the two.
+
+The rows of the fault search, the survey and the rider are [restored too](../strict-search.md). That page also names the two places where the search itself was corrected.
