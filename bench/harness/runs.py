@@ -19,6 +19,7 @@ from harness.suites import Row
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 NOTHING_KNOWN = {"hops": 0, "disturbed_s": None, "drawn": None}
+OUT_OF_TIME = "stopped at the time limit"
 
 
 @dataclass(frozen=True)
@@ -27,6 +28,7 @@ class Contender:
     command: tuple[str, ...]  # followed by SCENARIO --out DIR
     is_baseline: bool = False
     draw: int | None = None  # of the nodes' luck, in place of EMBERLINE_DRAW
+    limit_s: float | None = None  # of the host's time, for each run
 
 
 @dataclass(frozen=True)
@@ -84,7 +86,11 @@ def play(out: Path, row: Row, contender: Contender, seed: int, reuse: bool) -> R
             draw = {} if contender.draw is None else {"EMBERLINE_DRAW": str(contender.draw)}
             words = [*contender.command, str(scenario), "--out", str(record), *["--seed", str(seed)] * bool(row.folder)]
             started = time.monotonic()
-            code = subprocess.run(words, stdout=file, stderr=subprocess.STDOUT, env=os.environ | draw).returncode
+            try:
+                code = subprocess.run(words, stdout=file, stderr=subprocess.STDOUT, env=os.environ | draw,
+                                      timeout=contender.limit_s).returncode
+            except subprocess.TimeoutExpired:
+                return Run(row, contender, seed, about, None, OUT_OF_TIME, [], time.monotonic() - started)
             wall_s = time.monotonic() - started
             # Exit code 1 is a run that ended and was judged to have failed.
             if code not in (0, 1) or not report.exists():

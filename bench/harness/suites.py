@@ -102,6 +102,8 @@ SUITES = {
     ],
     "hard": [
         row("hilltop", p99(4), Target("others", 2.5), COST),
+        row("hilltop-40", goodput(27)),
+        row("neck-20", goodput(15)),
         row("half-deaf", Target("others", 2.5), COST),
         *(row(name, p99(3)) for name in ("carried", "two-hop-yard")),
         row("post-20", p99(5), COST),
@@ -133,6 +135,13 @@ SUITES = {
         row("all-once", Target("gap", 3)),
         *(row(name, Target("gap", 30)) for name in ("zones-10", "zones-25", "all-3")),
         *(row(name) for name in ("zones-restarts", "zones-burn", "zones-sinr")),
+    ],
+    "lines": [
+        row("line50-2", p99(7, 4.5), Target("cost", 0.7, 0.6)),
+        row("line50-10", p99(11, 6.5)),
+        row("ring100-2", p99(8, 5), Target("cost", 0.7, 0.6)),
+        row("line100-2", p99(14, 9), Target("cost", 0.8, 0.6)),
+        row("line50-blackout", Target("resume", 60, 30)),
     ],
     "incidents": [row(f"incident-{number:02}") for number in range(1, 41)],
     "short": [row(f"short-{number:02}") for number in range(1, 17)],

@@ -5,7 +5,7 @@ from dataclasses import replace
 from functools import cached_property, partial
 from random import Random
 
-from maker import fields, incidents, large_incidents, zones
+from maker import fields, incidents, large_incidents, lines, zones
 from maker.fields import CENTRE, CONSOLES, EAST_EDGE, NODES, Field, connected
 from maker.hard_cases import HardCases
 from maker.recipe import DISC, PEAK, SINR, Command, Recipe, Recipes, Step, fault
@@ -46,7 +46,7 @@ class Catalogue:
     def groups(self) -> dict[str, Recipes]:
         return {"standard": self.standard(), "faults": self.faults(), "odd": self.odd(), "scaling": self.scaling(),
                 "missed": self.missed(), "hard": HardCases(self.seed).recipes(),
-                "zones": zones.recipes(lambda: self.planned, self.seed),
+                "zones": zones.recipes(lambda: self.planned, self.seed), "lines": lines.recipes(self.seed),
                 "incidents": incidents.recipes(incidents.FULL, self.seed),
                 "short": incidents.recipes(incidents.SHORT, self.seed),
                 **{name: large_incidents.recipes(form, self.seed) for name, form in large_incidents.FORMS.items()},

@@ -112,6 +112,8 @@ class HardCases:
             "post-20": lambda: Recipe(self.at_post(), [(60, 20)], moves=[], tail_s=90),
             "post-peak": lambda: Recipe(self.at_post(), PEAK, moves=[]),
             "hilltop": lambda: Recipe(self.field, [(60, 10)], links=self.field.links({self.middle(): 4}), tail_s=60),
+            "hilltop-40": lambda: Recipe(self.field, [(60, 40)], links=self.field.links({self.middle(): 4}),
+                                         tail_s=180),
             "half-deaf": self.half_deaf,
             "camps": camps,
             "weak-spur": weak_spur,
@@ -138,6 +140,7 @@ class HardCases:
                                          faults=self.drawn.power_cuts),
             "rolling": lambda: Recipe(self.field, [(120, 3)], moves=[], tail_s=60, faults="".join(
                 fault(at_s, "crash", [self.field.relay_ids[at_s]], for_s=3) for at_s in range(120))),
+            "neck-20": self.neck,
             "newcomer": self.newcomer,
             "slow-card": lambda: Recipe(self.field, [(60, 10)], faults=fault(0, "slow_disk", [1], sync_ms=2000)),
         }
@@ -189,6 +192,16 @@ class HardCases:
         return Recipe(self.on_rim(), [(420, 0), (30, 3)], moves=[], tail_s=60, faults="".join(
             fault(round(20 + math.hypot(*self.field.places[relay - 1]) / 6, 1), "crash", [relay])
             for relay in sorted(self.field.nearest_relay_ids(CENTRE, 220))))
+
+    def neck(self) -> Recipe:
+        """A fire burns a band 800 m wide across the field, and spares one chain of relays."""
+        field = self.field
+        west, east = (field.nearest_relay_ids((x, 0), 1)[0] - 1 for x in (-700, 700))
+        hops, chain = fields.hops_from(east, field.relays_linked_to), [west]
+        while chain[-1] != east:
+            chain.append(min(field.relays_linked_to(chain[-1]), key=hops.__getitem__))
+        burnt = [i + 1 for i, (x, _) in enumerate(field.places) if abs(x) < 400 and i not in chain]
+        return Recipe(field, [(90, 20)], moves=[], tail_s=300, faults=fault(10, "crash", field.with_stranded(burnt)))
 
     def newcomer(self) -> Recipe:
         """A spare that has never heard the mesh is brought in."""
