@@ -147,6 +147,7 @@ Older topics say *parcel* for message, *piece* for fragment, *mark* for watermar
 | [Where the time goes on a fire line](where-the-time-goes-on-a-line.md) | 3,000 nodes take 13 to 28 times what the radio needs, and wait for messages and clocks alike. A peak takes a minute. |
 | [Slack, batons, waves and necks together](first-changes-together.md) | Ordinary incidents gained 7% at the same cost. The peak costs 9% more, and one a second is 5% slower. |
 | [The second set of changes together](second-changes-together.md) | Three a second and the peak are 7 to 8% cheaper, long fields are quicker, and zones confirm sooner. Incidents did not gain, and one overloaded hill collapsed. |
+| [Release 4 beside the last release and the first version](release-4.md) | Incidents are 8% quicker at the same cost, and long fields twice as quick. One incident of 72 never finishes, and two take 89 s. |
 | [Quiet behind a hop, and eight rules fewer](quiet-hops.md) | Bursts are a tenth cheaper, and the riding ends with its spell. Sweeps cost too much on a disc. The usual incident still misses 4 s. |
 | [Slack, leaks, and one account](slack.md) | The counted account and the far witnesses are gone, and busy spells save. Incidents gained 3%, which may be luck. Collections at every load lost. |
 | [Holding the cost: one balance, and a price for speed](budget.md) | Neighbours share one balance, which prices only watermarks. Ten of 56 incidents still cost over 0.6. |

@@ -8,7 +8,7 @@ It then played `1efd0f66` and `74260fcd` on incidents 11 to 18 of seed 618037. T
 
 On incidents 21 to 28 of seed 219682, against `05cfac6f` or a close ancestor, the median p99 went from 5.51 to 5.37 s, at a cost of 0.57 in both. The worst changes were from 6.9 to 8.7 s, and from 0.56 to 0.60.
 
-Last, `bench/run.py` played `1efd0f66` and `e33dd6c9` on 18 incidents and 14 rows, for each of the seeds 985001001 to 985001003. [Performance](../docs/maintainers/performance.md#beside-300) has the table.
+Last, `bench/run.py` played `1efd0f66` and `e33dd6c9` on 18 incidents and 14 rows, for each of the seeds 985001001 to 985001003. [Performance](release-4.md#beside-300) has the table.
 Each simulation was given 160 s, and 42 incidents finished in both builds. Their median p99 went from 5.0 to 5.1 s, at a cost of 0.59 in both. The worst changes were a p99 from 8.5 to 9.7 s, a cost from 0.734 to 0.751, and a catch-up from 3.8 to 5.5 s.
 `cut-at-peak` caught up later on all three seeds: in 8.35, 8.24 and 12.4 s, for 6.28, 7.98 and 11.6. One seed of `sinr-5` went from 3.65 to 5.04 s. Neither was traced.
 

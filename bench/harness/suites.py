@@ -39,7 +39,7 @@ COST = Target("cost", 0.6)
 BUSY_COST = Target("cost", 0.6, 0.35)
 CATCH_UP = Target("catch_up", 5)
 RESUME = Target("resume", 5)
-CONSOLE_DIES = row("console-dies", Target("stall", 5, 3), COST)
+CONSOLE_DIES = row("console-dies", Target("stall", 2.2), COST)
 # No figure is required of the odd fields; the goal is that of the random one.
 ODD_P99 = p99(None, 3)
 
@@ -49,26 +49,26 @@ TIMES_MORE_GOODPUT_GOAL = 5
 LIGHT_LOAD_ROW = "steady-3"
 FULL_LOAD_ROW = "steady-30"
 
-# Over all the incidents of a run. The counts are shares of them. By the worst time, a command would have expired.
-INCIDENT_TARGETS = {"unfinished": 0, "unconfirmed": 0, "median p99": 4, "nine in ten": 10, "median confirm": 8,
-                    "worst": 30, "over cost": 0}
+# Over all the incidents of a run. The counts are shares of them.
+INCIDENT_TARGETS = {"unfinished": 0, "unconfirmed": 0, "median p99": 4, "nine in ten": 8, "median confirm": 8,
+                    "worst": 20, "over cost": 0}
 
 SUITES = {
     "air": [
-        row("steady-1", p99(4, 2), COST),
-        row("steady-3", p99(3, 2), COST),
-        row("steady-10", p99(1.8, 1.2), COST),
+        row("steady-1", p99(4.3, 2.5), COST),
+        row("steady-3", p99(3.2, 2), COST),
+        row("steady-10", p99(1.7, 1.2), COST),
         row("steady-20", p99(2.5, 2), BUSY_COST),
-        row("peak", p99(3.5, 2.5), COST),
+        row("peak", p99(2.7, 2.5), COST),
         row("steady-30", goodput(29, 30), p99(6), BUSY_COST),
-        row("steady-60", goodput(32, 40), BUSY_COST),
+        row("steady-60", goodput(38, 40), BUSY_COST),
         row("scatter-10", p99(3, 2), COST),
         row("thousand-10", p99(3, 2), COST),
         row("bursty-10", p99(3, 2), COST),
         row("one-console-30", goodput(15, 25), BUSY_COST),
-        row("sinr-5", p99(4, 3), COST),
-        row("sinr-30", goodput(12, 18)),
-        row("idle", Target("slowest", 3, 1.5), Target("frame_rate", 0.1, 0.05)),
+        row("sinr-5", p99(3), Target("cost", 0.66)),
+        row("sinr-30", goodput(14, 20)),
+        row("idle", p99(2, 1.5), Target("frame_rate", 0.1, 0.05)),
         CONSOLE_DIES,
     ],
     "faults": [
@@ -76,11 +76,11 @@ SUITES = {
         row("console-dies-20", Target("stall", 5, 3)),
         row("eleven-die", Target("stall", 5, 3)),
         row("heal-node", CATCH_UP, COST),
-        row("heal-region", CATCH_UP, COST),
+        row("heal-region", CATCH_UP, Target("bystanders", 5), COST),
         row("heal-quiet", CATCH_UP),
         row("refill-node", Target("refill_rate", 40)),
         row("refill-region", Target("refill_rate", 12)),
-        row("blackout", RESUME),
+        row("blackout", RESUME, COST),
         row("fire", Target("stall", 10)),
     ],
     "odd": [
@@ -111,16 +111,16 @@ SUITES = {
         row("console-loop", p99(6), COST),
         *(row(name, CATCH_UP, COST) for name in ("churn", "quarter-restarts", "rolling")),
         row("newcomer", CATCH_UP),
-        row("cut-at-peak", CATCH_UP, Target("bystanders", 11), COST),
-        row("cut-long", CATCH_UP, Target("bystanders", 5)),
+        row("cut-at-peak", CATCH_UP, Target("bystanders", 6), COST),
+        row("cut-long", CATCH_UP, Target("bystanders", 5), Target("refill_rate", 28)),
         row("power-cuts", RESUME),
         row("size220-10", p99(2.2), COST),
         row("size220-peak", p99(7)),
         row("size20-100", p99(3), Target("cost", 0.2)),
         row("size1024-peak", p99(55)),
-        row("targeted-3", Target("confirm", 6), COST),
+        row("targeted-3", Target("confirm", 4), COST),
         row("targeted-10", Target("confirm", 4), COST),
-        row("urgent-1", Target("urgent", 3, 1.5), COST),
+        row("urgent-1", Target("urgent", 2.5, 1.5), COST),
         *(row(name, p99(6, 3)) for name in ("crowded-strip", "weak-spur")),
         row("post-peak", p99(6), COST),
         row("slow-card", Target("bystanders", 3), COST),

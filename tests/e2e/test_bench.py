@@ -48,6 +48,20 @@ def test_every_row_has_a_scenario(repository, harness):
     assert set(harness("suites").ROWS) <= set(listing.split())
 
 
+def test_the_performance_page_shows_the_kept_figures(harness):
+    figures = importlib.import_module("figures")
+    for file, content in figures.pages_of(harness("published").read_records(figures.RECORDS)).items():
+        assert file.read_text() == content, "run bench/figures.py"
+
+
+def test_a_run_that_is_stopped_is_published_as_timed_out(repository, harness, tmp_path):
+    runs, published = harness("runs"), harness("published")
+    endless = runs.Contender("endless", ("sh", "-c", "exec sleep 900"), limit_s=0.1)
+    row = harness("suites").Row("small", folder=repository / "scenarios/small")
+    published.write_records(tmp_path / "kept.csv", [published.record_of(runs.play(tmp_path, row, endless, 1, False))])
+    assert published.span(published.read_records(tmp_path / "kept.csv"), "p99") == "1 timed out"
+
+
 def test_recovery_ends_with_the_last_slow_command_before_a_calm_spell(harness):
     def recovery(slow_seconds):
         everywhere = [(second, 9 if second in slow_seconds else 1) for second in range(100)]
