@@ -8,7 +8,7 @@ The incidents are the first 24 of `scenarios/make.py` on the seeds 440001 to 440
 
 The simulator judged every delivery. So did an outside judge, which reads only the record, but it knows no zones and was not given the frames. **Neither found a wrong answer in any run,** and they agreed on which were unfinished. No run of this comparison timed out. The first version knows no targets, so its commands had none, which spares it all receipts. Its times are the outside judge's, whose median for the other two builds equals the simulator's.
 
-[Performance](../docs/maintainers/performance.md) also has rows that were played later and not in turn, at `083252b7`: the large incidents, the zones, `idle`, `urgent-1`, `thousand-10`, `cut-long`, `quarter-restarts` and `power-cuts`. That build has `076ece45`, a rule on the air that acts after 20 s of asking in vain, and `3abb5cd8`, which changes a console's queue. It played 18 of the earlier runs again, among them the three worst incidents, and gave the same figures in each. `7b4f6910` narrowed that rule after all these runs. MPL and flooding played the steady loads and the peak at `56c0dba4`, and their other rows at `083252b7`.
+[Performance](../docs/maintainers/performance.md) also has rows that were played later and not in turn, at `083252b7`: the large incidents, the zones, `idle`, `urgent-1`, `thousand-10`, `cut-long`, `quarter-restarts` and `power-cuts`. That build has `076ece45`, a rule on the air that acts after 20 s of asking in vain, and `3abb5cd8`, which changes a console's queue. It played 18 of the earlier runs again, among them the three worst incidents, and gave the same figures in each. That rule could act too soon, and `7b4f6910` narrowed it after all these runs. With it, `20068249` played 30 runs again, among them `power-cuts` and those three incidents, and no figure changed. The other later rows were not played again, so the large incidents may differ now. MPL and flooding played the steady loads and the peak at `56c0dba4`, and their other rows at `083252b7`.
 
 The runs were started through the harness of `bench/`, in several batches, and their figures were gathered into `bench/figures.csv`. `bench/figures.py --measure` plays the same runs in one go, and has been tried only on a few small ones.
 
