@@ -727,8 +727,9 @@ components:
         stamp: {type: integer, format: int64, nullable: true}
         verdict: {type: string, nullable: true, enum: [applies, overridden, unknown, forged, null], description: "Null until `index` is known, and if it has no condition and nothing is known against it. Forged if this console was revoked first."}
         repeat: {type: boolean, nullable: true, description: "Another try is the one in the log, and this tells of that one. Null until the console has the log before its entry."}
-        superseded_at: {type: array, nullable: true, items: {type: integer}, description: "The targets that owe a report, and at which another command holds instead. Null until this console can tell."}
+        superseded_at: {type: array, nullable: true, items: {type: integer}, description: "The targets that owe a report, and at which another command holds instead. Null until this console knows of one, or that there is none."}
         superseded_by: {type: array, items: {type: integer, format: int64}, description: The indexes of those commands.}
+        may_be_superseded: {type: boolean, description: "This console lacks entries, so it cannot tell for every target, and `superseded_at` may grow."}
         confirmed: {type: boolean}
         receipts: {type: array, items: {$ref: "#/components/schemas/Receipt"}}
         not_on_roster: {type: array, items: {type: integer}, description: "Silent targets that this console's roster lacks."}

@@ -22,3 +22,7 @@ The sanitized end-to-end suite ran once at a load of about 200 on 32 cores. Two 
 
 - `test_requests_that_reach_a_frozen_console_keep_their_time_and_their_order` got `queued` for a command of 1 s that had waited 1.1 s on the wall. It assumes that the medium keeps at least the wall's pace, which such a load can prevent.
 - In `test_a_command_submitted_as_a_freeze_ends_gets_its_whole_expiry` the console's port refused the connection after the thaw. The process left no message, and did not unwind. The cause was not found, and 24 more runs under the same load passed.
+
+## A list of losers that was too short
+
+The outside check found a console with a gap in its log that named only some of the units at which its command was superseded, and did not say so (soak seed 73002). A command's answer now has `may_be_superseded`, as an entry has. The soak's `loser_is_told` lets a list be short only beside that flag, as it let it be null before. The author of the fix changed that rule.

@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "core/service/roster/roster_log.h"
+#include "daemon/api/documents.h"
+
 namespace emberline {
 namespace {
 
@@ -49,6 +52,22 @@ TEST(CommandGoal, ACommandThatItsTargetCallsOverriddenIsNotDelivered) {
     EXPECT_EQ(reach_of(report, Goal::delivered, 9), GoalReach::reached);
     report.progress.reasons[NodeId{7}] = passed_reason;
     EXPECT_EQ(reach_of(report, Goal::delivered, 9), GoalReach::overtaken);
+}
+
+TEST(CommandGoal, AConsoleThatLacksEntriesSaysThatItsListOfLosersMayBeShort) {
+    for (const bool is_unsure : {true, false}) {
+        const CommandReport report{.submission = {.targets = {NodeId{7}, NodeId{8}}},
+                                   .progress = {.state = CommandState::accepted,
+                                                .index = 9,
+                                                .receipts = {{NodeId{7}, ReceiptState::cancelled},
+                                                             {NodeId{8}, ReceiptState::delivered}},
+                                                .superseded_by = {4},
+                                                .may_be_superseded = is_unsure}};
+        const Document answer = command_document({}, report, RosterLog{});
+        EXPECT_EQ(answer.at("superseded_at").dump(), "[7]");
+        EXPECT_EQ(answer.value("may_be_superseded", false), is_unsure);
+        EXPECT_EQ(describe(report).find("cannot tell yet") != std::string::npos, is_unsure);
+    }
 }
 
 TEST(CommandGoal, AnOverriddenCommandReachesNoGoal) {

@@ -606,7 +606,8 @@ class Judge:
                     losers, read = set(account["superseded_at"]), self.superseded[entry["index"]]
                     self.expect(
                         losers == {r["target"] for r in account["receipts"] if r["state"] == "cancelled"}
-                        and (losers == read if entry["index"] in self.judged_whole else losers >= read),
+                        and (losers <= read or entry["index"] not in self.judged_whole)
+                        and (losers >= read or account["may_be_superseded"]),
                         "loser_is_told", event, words
                     )
                 if event["kind"] == "submit":
