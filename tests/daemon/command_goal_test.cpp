@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <nlohmann/json.hpp>
+
 #include "core/service/roster/roster_log.h"
 #include "daemon/api/documents.h"
 
