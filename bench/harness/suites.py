@@ -55,8 +55,8 @@ INCIDENT_TARGETS = {"unfinished": 0, "unconfirmed": 0, "median p99": 4, "nine in
 
 SUITES = {
     "air": [
-        row("steady-1", p99(4.3, 2.5), COST),
-        row("steady-3", p99(3.2, 2), COST),
+        row("steady-1", p99(4, 2), COST),
+        row("steady-3", p99(3, 2), COST),
         row("steady-10", p99(1.7, 1.2), COST),
         row("steady-20", p99(2.5, 2), BUSY_COST),
         row("peak", p99(2.7, 2.5), COST),
