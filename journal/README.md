@@ -228,7 +228,7 @@ Older topics say *parcel* for message, *piece* for fragment, *mark* for watermar
 | [The simulator's speed](simulator-speed.md) | A sixth was gained, where half was the aim. Reading ahead was removed again. |
 | [A strict search again](strict-search.md) | Its remedy had hidden units that stood with no alarm. It also found a stop and a lost "close". The first cure of the stop collapsed an overload. |
 | [The fault search](fault-search.md) | It checks every step, reads the disks, and lays traits over a plot. 100,000 passing seeds had missed real bugs. |
-| [Checking 3.0.0 from outside](outside-check.md) | Most wrong answers lay where retries, urgent commands and changes of the roster meet. |
+| [Checking releases from outside](outside-check.md) | Most wrong answers lay where retries, urgent commands and changes of the roster meet. |
 | [The soak on a busy machine](soak-under-load.md) | Its checker blamed the product for the host's stalls. It also showed a least age that was too large, and a slow handshake of clocks. |
 | [The audit on a busy machine](audit-under-load.md) | Its clients starved beside their nodes, and four rules blamed true answers. One led to a wrong verdict. |
 | [Real processes at size](real-processes.md) | 3,000 on a ring keep one order, and 600 mostly agree with the simulator. The medium's one thread limits real time to about 1,500. |

@@ -1,4 +1,4 @@
-# Checking release 3.0.0 from outside
+# Checking releases from outside
 
 **The problem.** Retries, the roster, time, receipts and reading were redesigned at once, and each was tested mostly alone. The audit had no retry at another console, no change of the roster, no inbox and no least age.
 
@@ -164,3 +164,59 @@ At about ten commands a second, one in six of them long, a wiped region got only
 
 Reading the code for events gave [two losses](events.md), which real processes confirmed. Both scenes pass since dbffa4d8.
 **The audit has not run on 600 nodes since 6f80804c.**
+
+## Release 4.0.0
+
+**The problem.** The new promises were checked least. The audit's commands have no topic and no date, so it judges superseding only among urgent ones. The drill has both, but knows only in which scene a command was given. Nothing on real processes met a sector, a new incident or a `go-on` under load, and the audit had not run on 600 nodes for two releases.
+
+**The choice.** A new check, `tests/audit/incident`, written from the manual, with tokens and spans made as `api.md` says. Adding the scenes to the audit was not tried: its judge takes for granted that there is one history, and it runs in the test suite, where one more real-time scene is one more chance to fail. The new one is run by hand.
+
+It notes the medium's own time when each command is given, since a busy host slows the mesh, and real time would then call commands later that are not. One fault of each of its 18 kinds was planted in a record, by a throwaway script, and all were caught.
+
+### What looked wrong, and was not
+
+| what the first runs showed | cause |
+| --- | --- |
+| A span ended 10 s before its command was given. | The medium had run at 1.3 times real time in place of 2, and the console had booted since. It knows only the lag since its boot: 14.8 real seconds times 2, less 19.6, is that error. Real radios have no lag. |
+| On 600 nodes, two retries had spans of 12 and 14 s, and lost to commands that were 3 and 6 s older. | The same lag, which a start must allow for. The judge now excuses both kinds by the measured lag. |
+| A relay and a console gave different `superseded_at`. | The rival was a zone's command, and the relay said `may_be_superseded`. |
+| After a `go-on`, the new side halted, and the story waited for ever. | The cut had left the base with 5 of 16 units, so that is as the manual says. The story now insists with `--abandon-mesh`. |
+| The soak's `age_too_large`, on seed 52002. | A plain request came 8 s into a freeze, and counts from the freeze's start. That rule counted from the request. |
+
+### The price of the rule
+
+In 14 runs on this release's earlier builds, a command met a gate 4,991 times. The load is cruel, with most gate commands aimed at three gates.
+
+| it | times |
+| --- | --- |
+| stood | 2,452 |
+| lost to a later command | 2,240 |
+| lost to one that was under 0.25 s older | 117 |
+| lost to one that was 0.25 to 2 s older | 39 |
+| **lost to one that was over 2 s older** | **143** |
+
+Of those 143, 47 were urgent, and the worst lost to a command that was 30 s older. Nearly all of the 47 waited through the power cut. Their consoles had missed the rival, so their spans reach back over it, and of two urgent commands in doubt the first in the log holds. [The guarantees](../docs/operators/guarantees.md#which-command-was-later) state this, and senders are told. But a crew must give such a "close" again.
+
+### Upgrades
+
+Each followed [the manual's steps](../docs/operators/upgrading.md), with `systemctl` and `apt` left out.
+
+| format | mesh | result |
+| --- | --- | --- |
+| 1, 2, 3 | the kept meshes, of six to eight nodes | Delivering 13 s after the start. A gate confirmed, and a sector and a new incident worked. |
+| 4 | the kept folder, a lone console | The same, with no gate. |
+| 5 | nine nodes of the real 65145115, with five gates and a siren | Every old entry kept its hash and verdict at all nine. A timed "close" ran through the stop, a gate that had been off skipped its "open", and an urgent "close" that waited at a cut-off console was carried out. |
+
+`provision` lists the bundles to install only once. The first try on format 3 lost that list to a second run, and its console got no receipt from a replaced gate. The manual now says to keep the list.
+
+### A crew's jobs, after their cures
+
+About 25 scenes on nine nodes gave no wrong move and no false success. One found that a siren answered a call-off only after another plan had stopped sounding, which can take an hour. That is fixed. Three limits went into the manual: a run that waits at a cut-off console cannot be withdrawn, a timed step replaces an earlier "open" even if it is called off, and a unit of an unknown kind needs `test --topic`.
+
+### The repeat, on the frozen build
+
+[The page](../docs/maintainers/audit.md#results) has the runs. The five upgrades held again. From a fresh clone, `scripts/demo` passed with a cost of 0.507, and the unpacked Debian packages ran their own copy of the walk-through. Two runs broke a rule, and neither was run again.
+
+**The soak, seed 73002, `loser_is_told`.** A console that had been jammed for 19 s lacked 213 entries, and gave a `superseded_at` that was true but short, 26 times and for up to 37 s. The API had promised null until it could tell. A flag was added afterwards.
+
+**The incident on 600 nodes, seed 73001, "a gate ends closed if it was told to".** The "close" was given some seconds after the `go-on` had ended. It was still queued at its own console after 15 s, and its retry at another was stamped 42 s after it was given. An urgent command does not expire at a console while an older one of its topic is open, but is logged with no time left, and this one had `expires_after_s` 0. The gate failed it as too old, and the consoles showed that. The judge takes the default expiry never to travel, which is false in just this case. It was left as it is, since the tests were frozen. The cure is to excuse an urgent "close" that waited over 30 s, and to demand its `failed` receipt. Why an urgent command waited so long in a working mesh was not traced. The gate itself was refilling for about 40 s after the `go-on`.
