@@ -220,3 +220,14 @@ About 25 scenes on nine nodes gave no wrong move and no false success. One found
 **The soak, seed 73002, `loser_is_told`.** A console that had been jammed for 19 s lacked 213 entries, and gave a `superseded_at` that was true but short, 26 times and for up to 37 s. The API had promised null until it could tell. A flag was added afterwards.
 
 **The incident on 600 nodes, seed 73001, "a gate ends closed if it was told to".** The "close" was given some seconds after the `go-on` had ended. It was still queued at its own console after 15 s, and its retry at another was stamped 42 s after it was given. An urgent command does not expire at a console while an older one of its topic is open, but is logged with no time left, and this one had `expires_after_s` 0. The gate failed it as too old, and the consoles showed that. The judge takes the default expiry never to travel, which is false in just this case. It was left as it is, since the tests were frozen. The cure is to excuse an urgent "close" that waited over 30 s, and to demand its `failed` receipt. Why an urgent command waited so long in a working mesh was not traced. The gate itself was refilling for about 40 s after the `go-on`.
+
+### After the last change
+
+The last change of code was the flag `may_be_superseded` in a command's answer. Its author then ran the checks, whose judges others had written, on the final program.
+
+| check | seeds | result |
+| --- | --- | --- |
+| incident, 600 nodes | 74001 | All 18 promises held, over 703,938 deliveries. This seed drew no power cut, and says nothing of the gate that stayed open on 73001. |
+| incident, 16 nodes | 74002 | all held |
+| audit, 16 nodes | 74001 to 74003 | all held, but for catch-up and cost |
+| soak | 73002 | Held, with `loser_is_told` as [changed for the flag](replaced-tests/fourth-reading.md). Its timing is real, so the short list may not have come about. |
