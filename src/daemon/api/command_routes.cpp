@@ -213,7 +213,8 @@ CommandRoutes::Waiter CommandRoutes::read_wait(const QueryOptions& options,
         .patience = options.seconds("timeout_s", patience_max).value_or(host_.pace().real(patience_default))};
 }
 
-void CommandRoutes::submit(const HttpRequest& request, const ExchangePointer& exchange) {
+void CommandRoutes::submit(const HttpRequest& request, const ExchangePointer& exchange,
+                           const std::function<void(Submission&)>& amend) {
     const QueryOptions options{request,
                                {"retry_key", "first_try", "given", "giver", "require_proof", "expiry_s",
                                 "waited_s", "urgent", "targets", "expect_targets", "topic", "passed",
@@ -229,6 +230,9 @@ void CommandRoutes::submit(const HttpRequest& request, const ExchangePointer& ex
         read_topic_of(submission, options, host_);
     } else if (!decode_passed(bytes_from_hex(*digits), submission)) {
         throw InputError("give passed only within a query from /v1/held/commands");
+    }
+    if (amend) {
+        amend(submission);
     }
     Waiter wanted = read_wait(options, exchange);
     if (wanted.goal == Goal::confirmed && !options.text("targets") && submission.targets.empty()) {

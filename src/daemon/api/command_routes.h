@@ -19,7 +19,9 @@ class CommandRoutes {
 public:
     CommandRoutes(NodeHost& host, const Logbook& logbook);
 
-    void submit(const HttpRequest& request, const ExchangePointer& exchange);
+    // `amend` sets what no client can ask for.
+    void submit(const HttpRequest& request, const ExchangePointer& exchange,
+                const std::function<void(Submission&)>& amend = {});
     void show(const HttpRequest& request, Ticket ticket, const ExchangePointer& exchange);
     void list(const HttpRequest& request, const ExchangePointer& exchange);
     void on_update(const CommandUpdate& update);

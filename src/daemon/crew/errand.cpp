@@ -67,7 +67,7 @@ void Errands::send(const HttpRequest& cause, Errand errand, std::function<void(E
         request.query.emplace("expiry_s", wait->second);
     }
     const auto inner = std::make_shared<InnerExchange>(host_.loop(), std::move(then));
-    refusing_bad_input(*inner, [&] { submit_(request, inner); });
+    refusing_bad_input(*inner, [&] { submit_(request, inner, errand.amend); });
 }
 
 void Errands::send_all(const HttpRequest& cause, std::vector<Errand> errands,

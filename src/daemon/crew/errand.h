@@ -10,6 +10,7 @@ struct Errand {
     std::string text;
     std::multimap<std::string, std::string> options;  // of POST /v1/commands
     bool is_patient = false;  // it is harmless however late, so it does not expire while its client waits
+    std::function<void(Submission&)> amend;  // sets what no option can
 };
 
 struct ErrandEnd {
@@ -20,7 +21,10 @@ struct ErrandEnd {
 
 class Errands {
 public:
-    Errands(NodeHost& host, HttpHandler submit) : host_(host), submit_(std::move(submit)) {}
+    using Submit = std::function<void(const HttpRequest&, const ExchangePointer&,
+                                      const std::function<void(Submission&)>& amend)>;
+
+    Errands(NodeHost& host, Submit submit) : host_(host), submit_(std::move(submit)) {}
 
     // It is signed, so that every console can check it. It counts as given when `cause` was.
     void send(const HttpRequest& cause, Errand errand, std::function<void(ErrandEnd)> then) const;
@@ -30,7 +34,7 @@ public:
 
 private:
     NodeHost& host_;
-    HttpHandler submit_;
+    Submit submit_;
 };
 
 }  // namespace emberline

@@ -51,6 +51,9 @@ struct Submission {
     bool has_no_start = false;      // it may have been given at any earlier time
     bool has_unknown_wait = false;  // likewise, but only for its age
     std::optional<Giver> giver;
+    // It was decided with an earlier entry, and has that one's span. Its age and expiry are its own. This is
+    // not saved, so a leftover has no start.
+    std::optional<Span> copied_span;
     std::string topic;
     std::uint64_t names_typed = 0;  // a hash of the units' names, which may mean others by a retry
     std::string address_fault;      // why its targets are not known; only a retry gets past that
