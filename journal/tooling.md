@@ -74,3 +74,15 @@ On a busy machine the simulated stories take about 2,800 CPU-s, and the seeded o
 What each gains by itself in a whole run was not measured: that needs an idle machine.
 
 The checkout's path is in a generated header that five sources include. As a flag it kept ccache from sharing any test between checkouts, about 2,100 CPU-s in the release alone.
+
+## The real-time tests come last, and alone
+
+Three submissions of four were refused by tests that run in real time. They had run beside the stories, the linters and the fuzzers, which each take all cores. `nice` guards neither memory nor the disk's syncs, and only 200 characters of each failure were kept.
+
+| option | verdict |
+| --- | --- |
+| Everything in stages, with a barrier after each | Not built: each stage ends with idle cores. |
+| Both presets' stories at once | Known to make the longest sanitized stories run out of time. |
+| One chain of builds and stories, with the linters at `nice` 19 in its gaps, and a lock that the Python tests wait for | Chosen. The fuzzers are not niced, since a starved input would pass for one that hangs. |
+
+Both presets' Python tests then run together, with one worker for each core between them. The 269 that never run the program run only once. Tests that run it without a node still run twice, as the sanitizers watch its parsers.

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import subprocess
 from pathlib import Path
@@ -9,22 +10,43 @@ from pathlib import Path
 import pytest
 
 REPOSITORY = Path(__file__).resolve().parent.parent
+FAILED = pytest.StashKey()
+FOLDER = pytest.StashKey()
 
 
-def pytest_collection_modifyitems(items):
+def pytest_addoption(parser):
+    parser.addoption("--program-only", action="store_true", help="leave out the tests that never run the program")
+
+
+def pytest_collection_modifyitems(config, items):
     """Slow tests start first."""
+    if config.getoption("--program-only"):
+        config.hook.pytest_deselected(items=[item for item in items if "emberline" not in item.fixturenames])
+        items[:] = [item for item in items if "emberline" in item.fixturenames]
     slow = [line for line in (REPOSITORY / "tests/slow.txt").read_text().splitlines() if line.startswith("tests/")]
     items.sort(key=lambda item: next((rank for rank, name in enumerate(slow) if item.nodeid.startswith(name)),
                                      len(slow)))
 
 
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item):
+    """Only a failed test's folder is kept, since all of them together take 20 GB."""
+    report = (yield).get_result()
+    item.stash[FAILED] = item.stash.get(FAILED, False) or report.failed
+    if report.when != "teardown" or not (folder := item.stash.get(FOLDER, None)):
+        return
+    if not item.stash[FAILED]:
+        shutil.rmtree(folder, ignore_errors=True)
+    elif keep := os.environ.get("KEEP_FAILURES_IN"):
+        kept = Path(keep) / re.sub(r"[^\w.-]+", "_", item.nodeid.rpartition("/")[2])[:200]
+        kept.parent.mkdir(parents=True, exist_ok=True)
+        subprocess.run(["mv", "--no-target-directory", folder, kept])  # unlike shutil, it can move pipes and sockets
+
+
 @pytest.fixture
 def tmp_path(tmp_path, request):
-    """Only a failed test's folder is kept, since all of them together take 20 GB."""
-    failures = request.session.testsfailed
-    yield tmp_path
-    if request.session.testsfailed == failures:
-        shutil.rmtree(tmp_path, ignore_errors=True)
+    request.node.stash[FOLDER] = tmp_path
+    return tmp_path
 
 
 @pytest.fixture(scope="session")

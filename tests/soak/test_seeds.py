@@ -12,8 +12,8 @@ RULES = {"one_order", "stamp_order", "delivered_once", "applies_is_proven", "exp
 
 
 @pytest.mark.parametrize("seed", [910010, 940002])
-def test_the_log_and_its_dating_are_true(emberline, repository, seed):
-    command = [sys.executable, "-m", "tests.soak", emberline, "--seed", str(seed)]
+def test_the_log_and_its_dating_are_true(emberline, repository, tmp_path, seed):
+    command = [sys.executable, "-m", "tests.soak", emberline, "--seed", str(seed), "--keep", tmp_path / "record"]
     result = subprocess.run(command, cwd=repository, capture_output=True, text=True)
     output = result.stdout + result.stderr
     assert re.search("^(HELD|BROKEN|UNSETTLED):", output, re.MULTILINE), f"{output.splitlines()[-1:]}\n{output}"
