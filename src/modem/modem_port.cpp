@@ -48,6 +48,7 @@ public:
 
     [[nodiscard]] Instant now() const override { return now_; }
     [[nodiscard]] double speed_max() const override { return 1.0 / slowdown_; }
+    [[nodiscard]] bool has_machine_clock() const override { return true; }
     [[nodiscard]] bool working() const override { return modem_->fault().empty(); }
     [[nodiscard]] bool keeps_time() const override { return true; }
 

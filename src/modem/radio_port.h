@@ -55,6 +55,8 @@ public:
     [[nodiscard]] virtual RadioTiming timing() const { return {}; }
     // The most seconds that the clock counts in one of the machine's, apart from its jumps.
     [[nodiscard]] virtual double speed_max() const { return 1; }
+    // The clock is the machine's, over the slow-down. So each reading also says when it was taken.
+    [[nodiscard]] virtual bool has_machine_clock() const { return false; }
     // False while the radio does not answer, or now() may have missed a suspend.
     [[nodiscard]] virtual bool working() const = 0;
     // Whether now() can be believed. A medium's clock stops with it.

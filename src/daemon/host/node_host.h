@@ -58,6 +58,7 @@ public:
     [[nodiscard]] const Node& node() const { return node_; }
     [[nodiscard]] const NodeConfig& config() const { return config_; }
     [[nodiscard]] Pace pace() const { return Pace{config_.radio}; }
+    [[nodiscard]] Instant booted() const { return booted_; }
     [[nodiscard]] LogIndex delivered() const { return delivered_; }
     [[nodiscard]] bool is_disk_failing() const { return disk_failing_; }
     // If one of these four finds that the disk has lost an entry, the node refills it.
@@ -107,6 +108,7 @@ private:
     Node node_;
     NodeObserver* observer_ = nullptr;
     LogIndex delivered_;
+    Instant booted_ = radio_.now();
     SubmitTimes submit_times_;
     mutable PauseClock pause_clock_;  // StatusLog reads the status every few seconds
     bool disk_failing_ = false;

@@ -11,9 +11,9 @@ namespace emberline {
 // A broadcast that has waited for less than this is within the margin of every age.
 inline constexpr std::chrono::milliseconds stall_min{250};
 
-// A node's clock stands while its machine is suspended, its process is frozen or its radio is gone, and then
-// jumps. A command submitted in between would count as old as the stop, and expire early. This dates it by
-// the machine's own clock.
+// On the simulated medium, a node's clock stands while its machine is suspended, its process is frozen or the
+// medium is gone, and then jumps. A command submitted in between would count as old as the stop, and expire
+// early. This dates it by the machine's own clock. A real radio needs none of it.
 class SubmitTimes {
 public:
     struct Correction {
