@@ -57,6 +57,29 @@ TEST_F(PassingOn, NoCommandGoesWithoutTheUrgentOneThatUndoesIt) {
     EXPECT_THAT(which_go(), ElementsAre(false, true, true, false, true));
 }
 
+TEST_F(PassingOn, NorWithoutARoutineOneThatUndoesIt) {
+    give({gate}).submission.urgent = true;
+    give({gate}).submission.retry_key = "own";
+    EXPECT_THAT(which_go(), ElementsAre(false, false));
+}
+
+TEST_F(PassingOn, NorWithoutOneThatCameFirstAndWasGivenLater) {
+    give({gate}).submission.retry_key = "own";
+    give({gate, siren}).submission.waited = 5s;
+    Submission& oldest = give({siren}).submission;
+    oldest.waited = oldest.least_wait = 8s;
+    give({gate});
+    EXPECT_THAT(which_go(), ElementsAre(false, false, false, true));
+}
+
+TEST_F(PassingOn, NorWithoutOneToAZoneThatItsTargetMayJoin) {
+    give({gate});
+    Submission& close = give({siren}).submission;
+    close.zone = "north";
+    close.retry_key = "own";
+    EXPECT_THAT(which_go(), ElementsAre(false, false));
+}
+
 TEST_F(PassingOn, AHandOffAndACommandThatCouldCountTwiceStay) {
     give({gate}).submission.retry_key = "own";
     Submission& take = give({siren}).submission;

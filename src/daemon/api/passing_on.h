@@ -18,7 +18,7 @@ struct Passage {
 
 // One for each open command, in the order of the console's queue.
 [[nodiscard]] std::vector<Passage> plan_passing(const std::vector<CommandReport>& newest_first, Instant now,
-                                                Pace pace);
+                                                Pace pace, Instant booted = {});
 
 // The query of another try, but for its span. `condition` names the entry of its condition, if it has one.
 [[nodiscard]] std::string retry_query(const Submission& submission, const std::string& condition);

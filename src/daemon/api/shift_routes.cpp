@@ -63,7 +63,7 @@ void ShiftRoutes::offer_commands(const HttpRequest& request, const ExchangePoint
     exchange->set_bounded();
     host_.soon([this, exchange](Node& node, Instant now) {
         const auto passages = std::make_shared<std::vector<Passage>>(
-            plan_passing(node.commands(commands_known_max), now, host_.pace()));
+            plan_passing(node.commands(commands_known_max), now, host_.pace(), host_.booted()));
         for (const Passage& passage : *passages) {
             if (passage.stays_because.empty()) {
                 node.offer_command(passage.ticket);

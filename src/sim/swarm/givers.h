@@ -42,6 +42,7 @@ private:
         std::size_t command = 0;
         Mesh::Label label = 0;
         std::uint32_t boot = 0;
+        std::optional<TrueTime> seen_open;  // last
     };
 
     std::size_t add(Command command, NodeId console);
