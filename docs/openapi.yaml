@@ -294,8 +294,8 @@ paths:
         - {name: test, in: query, schema: {type: string}, description: "In place of `plan`: the units and zones to test, as in `targets`."}
         - {name: topic, in: query, schema: {type: string}, description: "With `test`: what to test, in place of `gate` and `siren`."}
         - {name: expect, in: query, schema: {type: string}, description: "The `checksum` of the plan that was shown. It is refused if that has changed."}
-        - {name: id, in: query, schema: {type: integer, format: int64}, description: "A random number below 2^32 that names the run. A repeat with it sends no step twice, at any console. With other steps it gives `key_reused`."}
-        - {name: first_try, in: query, schema: {type: boolean}, description: "This id has never been used, so the steps may all go at once. Never set it on a retry."}
+        - {name: id, in: query, schema: {type: integer, format: int64}, description: "A random number below 2^32 that names the run. Without `first_try` it finishes that run, at any console, and never starts one: the error is `not_found` if the log has none. With other steps it gives `key_reused`."}
+        - {name: first_try, in: query, schema: {type: boolean}, description: "This id has never been used, so the run may start. Never set it on a retry."}
         - $ref: "#/components/parameters/given"
         - $ref: "#/components/parameters/giver"
         - $ref: "#/components/parameters/timeout_s"
@@ -304,7 +304,7 @@ paths:
         default: {$ref: "#/components/responses/CommandError"}
     get:
       operationId: listRuns
-      summary: The present incident's runs, from any console and newest first. Unless you name it, a test is listed only while it is the newest. A run with a start still to come is listed unless you give a limit. It may start a census
+      summary: The present incident's runs, from any console and newest first. Unless you name it, a test is listed only while it is the newest. A run with a start still to come is listed unless you give a limit. An empty list that may not be whole is refused, unless you give `stale`. It may start a census
       parameters:
         - {name: id, in: query, schema: {type: integer, format: int64}}
         - {name: plan, in: query, schema: {type: string}}
@@ -320,7 +320,7 @@ paths:
   /v1/runs/finish:
     post:
       operationId: finishRun
-      summary: Send the steps that the log lacks, one after another, unless the run is called off. A step that may undo a later command is left out, and the error is then `overtaken`
+      summary: Send the steps that the log lacks, unless the run is called off. They are as old as the run, and if a later command holds at one of their units, the error is `overtaken`
       parameters:
         - $ref: "#/components/parameters/run"
         - $ref: "#/components/parameters/plan"
@@ -334,7 +334,7 @@ paths:
   /v1/runs/call-off:
     post:
       operationId: callRunOff
-      summary: Stop its sirens, and drop its steps that have not been carried out. With no `id`, do so for that plan's earlier runs too
+      summary: Stop the sirens of a plan's run and of its earlier runs, and drop their steps that have not been carried out. The error is `overtaken` if a later run of that plan goes on, and `refilling` if this console cannot tell
       parameters:
         - $ref: "#/components/parameters/run"
         - $ref: "#/components/parameters/plan"
@@ -365,7 +365,7 @@ paths:
         - {name: sector, in: query, required: true, schema: {type: string, maxLength: 32}}
         - {name: to, in: query, schema: {type: string}, description: "With `offer`: a console's id or name."}
         - {name: reason, in: query, schema: {type: string, maxLength: 200}, description: "With `seize`."}
-        - {name: after, in: query, schema: {type: integer, format: int64}, description: "The sector's `index` as it was shown. It is refused if the sector has changed since."}
+        - {name: after, in: query, schema: {type: integer, format: int64}, description: "The sector's `index` as it was shown. It is refused if the sector has changed since. `seize` needs it once the sector has changed hands."}
         - $ref: "#/components/parameters/given"
         - $ref: "#/components/parameters/giver"
         - $ref: "#/components/parameters/timeout_s"
@@ -379,7 +379,9 @@ paths:
   /v1/warnings:
     get:
       operationId: listWarnings
-      summary: The messages to this console in the present incident that nobody has seen. Report one as done to say that you have
+      summary: The messages to this console in the present incident that nobody has seen. Report one as done to say that you have. An empty list that may not be whole is refused, unless you give `stale`
+      parameters:
+        - $ref: "#/components/parameters/stale"
       responses:
         "200":
           description: One on each line, the urgent first and then the newest
@@ -387,8 +389,8 @@ paths:
             application/x-ndjson:
               schema:
                 type: object
-                required: [cursor, console, from, text, age_min_s]
-                properties: {cursor: {type: string}, console: {type: integer}, from: {type: string}, text: {type: string}, age_min_s: {type: number}}
+                required: [cursor, console, from, text, age_min_s, whole]
+                properties: {whole: {type: boolean}, cursor: {type: string}, console: {type: integer}, from: {type: string}, text: {type: string}, age_min_s: {type: number}}
         default: {$ref: "#/components/responses/Error"}
 
   /v1/status:
@@ -656,7 +658,7 @@ components:
 
     Run:
       type: object
-      required: [id, name, test, console, index, state, can_call_off, steps, call_offs]
+      required: [id, name, test, console, index, state, can_call_off, steps, call_offs, whole]
       properties:
         id: {type: integer, format: int64}
         name: {type: string}
@@ -668,6 +670,8 @@ components:
         can_call_off: {type: boolean, description: "A unit may still sound, or carry a step out."}
         steps: {type: array, items: {$ref: "#/components/schemas/Step"}}
         call_offs: {type: array, items: {$ref: "#/components/schemas/Step"}}
+        whole: {type: boolean, description: "This console has caught up, and can read all of the incident's runs."}
+        earlier_runs: {type: array, items: {type: object}, description: "In the answer to a call-off: the others that it covers, each as a run."}
 
     Step:
       type: object

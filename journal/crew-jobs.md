@@ -13,7 +13,7 @@ Of the brief's three jobs, a crew could do only one without writing a program. T
 | question | options | choice |
 | --- | --- | --- |
 | Where are plans kept? | In the log, so that one load serves every truck. In a file at each console. | The file. Plans in the log need rules for replacing and removing them, and for consoles that start late. A *run* is in the log whole, so a console with no file can still show, finish and call off another's. |
-| How does a second console finish a run? | Retry each step under the same key. Date it as the first try. Send it anew with a condition. | The condition. A retry has a new span, so it would follow a call-off that its console had missed. With the first try's date, a siren refuses it as too old after a minute. And either keeps the start time as it was, which then counts from the wrong stamp. |
+| How does a second console finish a run? | Retry each step under the same key. Date it as the first try. Send it anew with a condition. | The condition, until [a step took its run's span](steps-as-old-as-their-run.md). A retry has a new span, so it would follow a call-off that its console had missed. With the first try's date, a siren refuses it as too old after a minute. And either keeps the start time as it was, which then counts from the wrong stamp. |
 | What if the first try arrives after that? | | Nothing new. It was given earlier, so it is superseded at every unit. |
 | What calls a gate's step off? | The opposite action. The position that was wanted before. A word that moves nothing. | The word. The opposite of a timed "close" opens a gate that somebody may have shut on purpose, and the position before is often unknown. `call-off` drops only commands with its own remark, so another crew's "close" stands. |
 | To whom? | The step's zone. The units that have not reported. | Those units, by id. A unit that has left the zone still holds the step, and a gate that has closed keeps "close" as its wanted position. |

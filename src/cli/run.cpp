@@ -70,13 +70,27 @@ std::string run_words(const json& run) {
             }
         }
     }
-    return words;
+    return run.at("whole") == true ? words
+                                   : words + "\nThis console lacks a part of the log, so there may be more.";
+}
+
+// A console that restarts has sent what it had accepted, so the run goes on without it.
+json poll(const RunOptions& options, json run) {
+    try {
+        std::vector<json> lines = options.node.ask_lines("/v1/runs?id=" + run.at("id").dump());
+        if (!lines.empty()) {
+            return std::move(lines.front());
+        }
+    } catch (const CommandFailure&) {
+        return run;
+    }
+    throw CommandFailure(ExitCode::negative, "a new incident has ended the run");
 }
 
 // The usual wait counts from the last start, and one that is given counts for the whole job.
-ExitCode follow(const RunOptions& options, json run, Output& output) {
+ExitCode follow(const RunOptions& options, json run, int slowdown, Output& output) {
     const auto is_open = [&] { return run.at("state") == "running" || run.at("state") == "calling off"; };
-    double wait_s = options.timeout.seconds(slowdown_in(options.node.ask("GET", "/v1/status")));
+    double wait_s = options.timeout.seconds(slowdown);
     if (!options.timeout.given_s && !options.calls_off) {
         wait_s += std::ranges::max(run.at("steps"), {}, [](const json& step) {
                       return step.at("start_s");
@@ -87,49 +101,67 @@ ExitCode follow(const RunOptions& options, json run, Output& output) {
     while (is_open() && WallClock::now() - began < patience) {
         output.progress((WallClock::now() - began) / patience, "sent; waiting for the units' reports");
         std::this_thread::sleep_for(poll_interval);
-        const std::vector<json> lines = options.node.ask_lines("/v1/runs?stale&id=" + run.at("id").dump());
-        run = !lines.empty() ? lines.front()
-                             : throw CommandFailure(ExitCode::negative, "a new incident has ended the run");
+        run = poll(options, std::move(run));
     }
     output.result(run, run_words(run));
-    if (run.at("state") == "done" || (run.at("state") == "called off" && options.calls_off)) {
+    if (options.shows && !options.id && run.at("whole") == false) {
+        return ExitCode::undecided;  // it may not be the last
+    }
+    const bool has_ended = options.calls_off && run.at("can_call_off") == false;
+    if (options.calls_off ? has_ended && (run.at("state") == "called off" || run.at("state") == "done")
+                          : run.at("state") == "done") {
         return ExitCode::ok;
     }
-    return is_open() || run.at("state") == "half sent" ? ExitCode::undecided : ExitCode::negative;
+    if (!is_open() && run.at("state") != "half sent") {
+        return ExitCode::negative;
+    }
+    return ExitCode::undecided;
+}
+
+int slowdown_at(const NodeTarget& node) {
+    return slowdown_in(node.ask("GET", "/v1/status"));
 }
 
 ExitCode start(const RunOptions& options, const std::string& query, Token given, Output& output) {
     const std::uint32_t id = options.id.value_or(static_cast<std::uint32_t>(fresh_number()));
-    const std::string target = fmt::format("/v1/runs?{}&id={}&first_try={}", query, id, !options.id);
-    return follow(
-        options,
-        ask_for_job(options.node, target, options.timeout, given,
-                    fmt::format("To go on without sending a step twice, repeat this with --id {}", id)),
-        output);
+    const int slowdown = slowdown_at(options.node);
+    output.note(fmt::format("This is run {}.", id));
+    const json run = ask_for_job(
+        options.node, fmt::format("/v1/runs?{}&id={}&first_try={}", query, id, !options.id), options.timeout,
+        given, fmt::format("To go on without sending a step twice, repeat this with --id {}", id));
+    return follow(options, run, slowdown, output);
+}
+
+// A repeat with no id would mean whichever run is the last by then.
+std::string announce(const RunOptions& options, const std::string& choice, Output& output) {
+    for (const json& run : options.node.ask_lines("/v1/runs?stale&limit=2" + choice)) {
+        if (run.at("test") == false || (options.finishes && (options.id || options.name))) {
+            output.note(fmt::format("This is {}, run {}.", run.value("name", ""), run.at("id").dump()));
+            return "It is not decided yet. To go on, repeat this with --id " + run.at("id").dump();
+        }
+    }
+    return "It is not decided yet. Run this again.";
 }
 
 ExitCode resume(const RunOptions& options, Token given, Output& output) {
     const std::string choice = fmt::format("{}{}", options.name ? "&plan=" + url_encoded(*options.name) : "",
                                            options.id ? fmt::format("&id={}", *options.id) : "");
+    const int slowdown = slowdown_at(options.node);
     if (options.shows) {
-        const std::vector<json> runs = options.node.ask_lines("/v1/runs?limit=1" + choice);
+        const std::vector<json> runs = ask_for_list(options.node, "/v1/runs?limit=1" + choice);
         return !runs.empty()
-                   ? follow(options, runs.front(), output)
+                   ? follow(options, runs.front(), slowdown, output)
                    : throw CommandFailure(ExitCode::negative,
                                           "this console's log has no such run in the present incident");
     }
     const std::string target =
         fmt::format("/v1/runs/{}?{}", options.finishes ? "finish" : "call-off", choice);
-    const json last =
-        ask_for_job(options.node, target, options.timeout, given, "It is not decided yet. Run this again.");
-    ExitCode gravest = follow(options, last, output);
-    if (options.calls_off && !options.id) {  // the plan's earlier runs too
-        for (const json& run :
-             options.node.ask_lines("/v1/runs?limit=16&stale&plan=" + url_encoded(last.value("name", "")))) {
-            const bool is_open = run.at("index") < last.at("index") && run.at("can_call_off") == true &&
-                                 !run.at("call_offs").empty();
-            gravest = is_open ? std::max(gravest, follow(options, run, output)) : gravest;
-        }
+    json last = ask_for_job(options.node, target, options.timeout, given, announce(options, choice, output));
+    const json earlier = last.value("earlier_runs", json::array());
+    last.erase("earlier_runs");
+    ExitCode gravest = follow(options, last, slowdown, output);
+    for (const json& run : earlier) {
+        gravest = std::max(gravest, follow(options, run, slowdown, output));
     }
     return gravest;
 }
@@ -193,11 +225,12 @@ void add_run_command(Command program) {
                               .excludes(preview)
                               .excludes(show);
     command
-        .flag("--call-off", options.calls_off, "Stop that run's sirens, and drop its steps that still wait")
+        .flag("--call-off", options.calls_off,
+              "Stop the sirens of that run and its plan's earlier ones, and drop their steps that still wait")
         .excludes(preview)
         .excludes(show)
         .excludes(finish);
-    command.option("--id", options.id, "Mean this run. A repeat with it sends no step twice")
+    command.option("--id", options.id, "Mean this run. A repeat with it starts none, and sends no step twice")
         .value_name("RUN");
     options.timeout.add_option(command).between(0, patience_max.count());
     options.node.add_options(command);

@@ -16,6 +16,7 @@ struct SectorOptions {
     std::string sector;
     std::optional<std::string> to;
     std::optional<std::string> reason;
+    std::optional<LogIndex> after;
     Timeout timeout{patience_default};
 };
 
@@ -25,7 +26,7 @@ std::string words_of(const nlohmann::json& sector) {
 
 ExitCode sector(const SectorOptions& options, Output& output) {
     if (options.step == "list") {
-        const std::vector<nlohmann::json> sectors = options.node.ask_lines("/v1/sectors", patience_default);
+        const std::vector<nlohmann::json> sectors = ask_for_list(options.node, "/v1/sectors");
         std::string words = sectors.empty() ? "No sector has been taken in this incident." : "";
         for (const nlohmann::json& each : sectors) {
             words += words_of(each);
@@ -34,9 +35,10 @@ ExitCode sector(const SectorOptions& options, Output& output) {
         return ExitCode::ok;
     }
     const std::string target =
-        fmt::format("/v1/sectors?step={}&sector={}{}{}", options.step, url_encoded(options.sector),
+        fmt::format("/v1/sectors?step={}&sector={}{}{}{}", options.step, url_encoded(options.sector),
                     options.to ? "&to=" + url_encoded(*options.to) : "",
-                    options.reason ? "&reason=" + url_encoded(*options.reason) : "");
+                    options.reason ? "&reason=" + url_encoded(*options.reason) : "",
+                    options.after ? fmt::format("&after={}", *options.after) : "");
     const nlohmann::json changed = ask_for_job(options.node, target, options.timeout, token_for_now(),
                                                "It is not decided yet. Run this again.");
     output.result(changed, words_of(changed));
@@ -57,6 +59,10 @@ void add_sector_command(Command program) {
     command.option("SECTOR", options.sector, "Its name");
     command.option("--to", options.to, "With offer: the console that may accept it").value_name("CONSOLE");
     command.option("--reason", options.reason, "With seize: what its holder is told");
+    command
+        .option("--after", options.after,
+                "The sector's last step that you saw. To seize it, once it has changed hands")
+        .value_name("INDEX");
     options.timeout.add_option(command).between(0, patience_max.count());
     options.node.add_options(command);
     command.on_run([&options](Output& output) { return sector(options, output); });

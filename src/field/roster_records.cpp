@@ -166,7 +166,11 @@ std::vector<Bytes> lost_enrolments(const MeshRecords& records, const Register& k
         const bool is_retired = roster.holder(id).is_retired;
         // Of two bundles, the later may be the spare. It displaces the first if it does come on.
         const bool is_only_bundle = generation == roster.holder(id).incarnation.generation + 1;
-        const bool is_new_member = !roster.lists(id) && !known.names.label_of(id).zones.empty();
+        // A warning goes to every console, and only its enrolment tells the mesh that it is one.
+        const bool is_new_console =
+            enrolment.role == Role::console && !known.is_founding_unit(id) && !roster.holder(id).role;
+        const bool is_new_member =
+            is_new_console || (!roster.lists(id) && !known.names.label_of(id).zones.empty());
         const auto first = known.first_enrolments.find(id);
         if ((was_seen && !is_retired) || (is_new_member && is_only_bundle)) {
             lost.push_back(bytes);

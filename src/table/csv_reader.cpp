@@ -1,12 +1,15 @@
 #include "table/csv_reader.h"
 
 #include <fmt/format.h>
+#include <utf8proc.h>
 
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
-#include <cctype>
+#include <boost/locale/encoding_utf.hpp>
+#include <ranges>
 
 #include "core/base/require.h"
+#include "core/base/short_text.h"
 #include "table/spelled_number.h"
 #include "table/text.h"
 
@@ -15,13 +18,14 @@ namespace {
 
 constexpr std::size_t title_rows_max = 50;  // a screenful of notes above the header
 
-std::string letters_and_digits(std::string_view name) {
-    std::string result;
-    for (const char each : name) {
-        if (const auto byte = static_cast<unsigned char>(each); std::isalnum(byte) != 0) {
-            result += static_cast<char>(std::tolower(byte));
-        }
-    }
+// Of any script, so that "start (мин)" does not pass for "start".
+std::u32string letters_and_digits(std::string_view name) {
+    std::u32string result = boost::locale::conv::utf_to_utf<char32_t>(plain_name(name));
+    std::erase_if(result, [](char32_t each) {
+        const utf8proc_category_t category = utf8proc_category(static_cast<utf8proc_int32_t>(each));
+        return (category < UTF8PROC_CATEGORY_LU || category > UTF8PROC_CATEGORY_LO) &&
+               category != UTF8PROC_CATEGORY_ND;
+    });
     return result;
 }
 
@@ -33,7 +37,7 @@ std::string_view first_name(std::string_view names) {
 std::vector<std::size_t> cells_named(const std::vector<std::string>& header, std::string_view names) {
     std::vector<std::size_t> found;
     while (found.empty() && !names.empty()) {
-        const std::string wanted = letters_and_digits(first_name(names));
+        const std::u32string wanted = letters_and_digits(first_name(names));
         for (std::size_t cell = 0; cell < header.size(); ++cell) {
             if (letters_and_digits(header[cell]) == wanted) {
                 found.push_back(cell);
@@ -42,6 +46,15 @@ std::vector<std::size_t> cells_named(const std::vector<std::string>& header, std
         names.remove_prefix(std::min(names.size(), first_name(names).size() + 1));
     }
     return found;
+}
+
+// A title has a cell or two of words. A row has three of the columns, or a number in the first and more.
+bool looks_like_a_row(const std::vector<std::string>& cells, const std::vector<std::size_t>& columns) {
+    constexpr std::ptrdiff_t row_columns_min = 3;
+    const auto is_filled = [&](std::size_t cell) { return cell < cells.size() && !cells[cell].empty(); };
+    const bool has_several = std::ranges::count(cells, "") + 1 < std::ssize(cells);
+    return std::ranges::count_if(columns, is_filled) >= row_columns_min ||
+           (has_several && is_filled(columns.at(0)) && parse_spelled_number(cells[columns[0]]));
 }
 
 }  // namespace
@@ -57,6 +70,7 @@ void CsvReader::find_header(std::initializer_list<std::string_view> required) {
     for (const char delimiter : {',', ';', '\t'}) {
         delimiter_ = delimiter;
         rows_ = std::make_unique<RowStream>(path_, delimiter);
+        std::map<std::size_t, std::vector<std::string>> titles;  // by line
         for (std::size_t row = 0; row <= title_rows_max && rows_->next(); ++row) {
             take_header();
             std::vector<std::string_view> missing;
@@ -66,8 +80,12 @@ void CsvReader::find_header(std::initializer_list<std::string_view> required) {
                 }
             }
             if (missing.empty()) {
-                return;
+                for (const std::string_view names : required) {
+                    required_.push_back(cells_named(header_, names).front());
+                }
+                return check_titles(titles);
             }
+            titles[header_line_] = header_;
             if (missing.size() < fewest_missing.size()) {
                 fewest_missing = missing;
             }
@@ -75,6 +93,19 @@ void CsvReader::find_header(std::initializer_list<std::string_view> required) {
     }
     throw InputError(fmt::format("{}: found no header row with the column{} {}", path_.string(),
                                  fewest_missing.size() == 1 ? "" : "s", fmt::join(fewest_missing, ", ")));
+}
+
+// As where a sheet was sorted together with its header.
+void CsvReader::check_titles(const std::map<std::size_t, std::vector<std::string>>& titles) const {
+    for (const auto& [line, cells] : titles) {
+        if (looks_like_a_row(cells, required_)) {
+            throw InputError(
+                fmt::format("{}, line {}: this looks like a row of the table, but the header is on line {}; "
+                            "move the header "
+                            "up, or keep a title to one cell",
+                            path_.string(), line, header_line_));
+        }
+    }
 }
 
 void CsvReader::take_header() {
@@ -140,12 +171,23 @@ bool CsvReader::has_text_past_titles() const {
 
 // As where two files were joined.
 bool CsvReader::repeats_header() const {
-    for (std::size_t cell = 0; cell < header_.size(); ++cell) {
-        if (rows_->cell(cell) != header_[cell]) {
-            return false;
-        }
+    const auto is_in_place = [this](std::size_t cell) {
+        return boost::algorithm::iequals(rows_->cell(cell), header_[cell]);
+    };
+    const auto cells = std::views::iota(std::size_t{0}, header_.size());
+    if (std::ranges::all_of(cells, is_in_place)) {
+        return true;
     }
-    return true;
+    const auto is_in_row = [&](std::size_t column) {
+        return std::ranges::any_of(cells, [&](std::size_t cell) {
+            return boost::algorithm::iequals(rows_->cell(cell), header_[column]);
+        });
+    };
+    if (std::ranges::all_of(required_, is_in_row)) {
+        fail(fmt::format("a second header has other columns than that on line {}; keep one table to a file",
+                         header_line_));
+    }
+    return false;
 }
 
 std::string_view CsvReader::text(CsvColumn column) const {

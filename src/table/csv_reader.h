@@ -9,6 +9,7 @@
 #include <cstdint>
 #include <initializer_list>
 #include <limits>
+#include <map>
 #include <optional>
 
 #include "table/row_stream.h"
@@ -21,7 +22,8 @@ enum class CsvColumn : std::size_t {};
 // the same column after a bar: "latitude|lat".
 class CsvReader {
 public:
-    // The header is the first row that has all the `required` columns.
+    // The header is the first row that has all the `required` columns. It refuses a row of the table above
+    // that.
     CsvReader(std::filesystem::path path, std::initializer_list<std::string_view> required);
 
     [[nodiscard]] CsvColumn column(std::string_view names) const;
@@ -54,6 +56,7 @@ private:
     };
 
     void find_header(std::initializer_list<std::string_view> required);
+    void check_titles(const std::map<std::size_t, std::vector<std::string>>& titles) const;
     void take_header();
     [[nodiscard]] bool repeats_header() const;
     [[nodiscard]] double unambiguous_number(CsvColumn column) const;
@@ -62,6 +65,7 @@ private:
     std::unique_ptr<RowStream> rows_;
     char delimiter_ = ',';
     std::vector<std::string> header_;
+    std::vector<std::size_t> required_;  // the cells of those columns
     std::size_t header_line_ = 0;
     mutable std::optional<Decimal> first_decimal_;
     mutable std::string doubt_of_point_;  // the message for the first point that may part thousands

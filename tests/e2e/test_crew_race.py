@@ -73,7 +73,8 @@ class Race(CrewSite):
         sector = next((line for line in listed if line["sector"] == name), {})
         step = "accept" if sector.get("offered_to") == truck.id else chance.choice(
             ["offer", "offer", "offer", "release"] if sector.get("holder") == truck.id else ["take"] * 9 + ["seize"])
-        options = {"offer": {"to": chance.choice(self.consoles).id}, "seize": {"reason": "lost"}}.get(step, {})
+        options = {"offer": {"to": chance.choice(self.consoles).id},
+                   "seize": {"reason": "lost", "after": sector.get("index", 0)}}.get(step, {})
         if (answer := self.post(truck, "/v1/sectors", step=step, sector=name, **options)).status == 200:
             self.answers.append((truck.id if step in ("take", "accept", "seize") else None, answer.json))
 
@@ -81,7 +82,7 @@ class Race(CrewSite):
         """Its client loses patience at once, and tries again anywhere."""
         run = {"plan": chance.choice(["east", "west"]), "id": chance.getrandbits(32)}
         with contextlib.suppress(OSError, http.client.HTTPException):
-            truck.call("POST", "/v1/runs", first_try=chance.choice(["true", "false"]), timeout_s=0, **run)
+            truck.call("POST", "/v1/runs", first_try=chance.choice(["true"] * 3 + ["false"]), timeout_s=0, **run)
         for _ in range(2):
             self.post(chance.choice(self.consoles), "/v1/runs", **run)
 

@@ -23,7 +23,7 @@ def site(emberline, tmp_path):
 def send_head(console, run, steps, name="by-hand", **options):
     """As a console that burnt before it could send any step."""
     head = json.dumps({"run": run, "name": name, "test": False, "steps": steps})
-    return console.send(head, subject="run", require_proof="true", **options)
+    return console.send(head, subject="run", require_proof="true", targets=console.id, topic="none", **options)
 
 
 def test_one_command_previews_a_plan_sends_it_and_tables_each_unit(site, cli):
@@ -147,9 +147,9 @@ def test_finishing_leaves_out_a_step_that_would_undo_a_later_command(site, cli):
     send_head(base, 7, [["zone:town", "gate", "open", 0], ["zone:canyon", "siren", "sound", 0]], wait="delivered")
     base.send("close", targets="gate-6", urgent="true", wait="confirmed")
     refusal = cli("run", "--finish", "--data", base.data, "--timeout", PATIENCE_S, code=1).stderr
-    assert "step 1 is not sent" in refusal and "gate-6" in refusal
-    eventually(lambda: site.moves()[0] == ["sound"])
-    assert table_of(await_run(base, "half sent"))[0] == {"gate-5": "not sent", "gate-6": "not sent"}
+    assert "step 1 is overtaken" in refusal and "gate-6" in refusal and "gate-5" not in refusal
+    assert table_of(await_run(base, "failed"))[0] == {"gate-5": "done", "gate-6": "overtaken"}
+    assert site.moves() == [["sound"], [], ["open"], ["close"]]
 
 
 def test_a_console_that_has_missed_the_call_off_finishes_nothing(site):
@@ -162,10 +162,9 @@ def test_a_console_that_has_missed_the_call_off_finishes_nothing(site):
     site.swap(others, [truck])
     assert truck.call("POST", "/v1/runs/finish", id=7, timeout_s=0).refusal == (504, "timed_out")
     [step] = truck.call("GET", "/v1/commands").lines
-    assert step["if_quiet_since"] == 1
     for node in others:
         node.start()
-    eventually(lambda: truck.command(step)["outcome"] in ("failed", "not sent"))
+    eventually(lambda: truck.command(step)["outcome"] in ("overtaken", "not sent"))
     assert await_run(truck, "called off") and site.moves()[0] == ["stop"]
 
 
@@ -189,7 +188,8 @@ def test_a_bad_plan_is_refused_whole_with_its_line_and_cause(site, cli):
     faults = {"zone:nowhere,sound,": "nowhere", "canyon,sound,": "write zone:canyon", "gate-5,sound,": "topic",
               "zone:town,clsoe,": "is no action", "zone:town,close,soon": "whole number",
               "zone:town,close now,": "follows the action", "siren-3,stop,60": "siren-3 is in step 1 already",
-              "zone:town,close *=5,": "is no action", "gate-5,gate-6,close,": "whole number", ",close,": "no unit"}
+              "zone:town,close *=5,": "is no action", "gate-5,gate-6,close,": "whole number", ",close,": "no unit",
+              "zone:town,close,1.000": "plain digits"}
     site.plans.write_text(PLANS + "".join(f"bad-{number},zone:canyon,sound,\nbad-{number},{line}\n"
                                           for number, line in enumerate(faults)))
     for number, cause in enumerate(faults.values()):

@@ -114,6 +114,21 @@ def test_a_lost_trucks_sector_is_seized_and_it_learns_so_on_its_return(trucks, c
     assert [entry["topic"] for entry in lost.call("GET", "/v1/inbox").lines[:-1]] == ["message"]
 
 
+def test_a_seizure_takes_only_from_the_holder_that_its_crew_saw(trucks, cli, client):  # noqa: F811
+    lost, first, second = trucks
+    first.log(step(lost, "take").json["index"])
+    seized = step(first, "seize", reason="burnt").json
+    second.log(seized["index"])
+    words = "sector", "seize", "sector-3", "--reason", "burnt", "--data", second.data
+    assert f"--after {seized['index']}" in cli(*words, code=1).stderr
+    with pytest.raises(client.Refused, match="may be flying"):
+        client.Node(second.data).sector("seize", "sector-3", reason="burnt", after=seized["index"] - 1)
+    assert holders(second) == {"sector-3": first.id}
+    for _ in "try", "repeat":
+        cli(*words, "--after", seized["index"])
+    assert holders(second) == {"sector-3": second.id}
+
+
 def test_a_cut_off_console_is_not_told_that_it_holds_what_it_sees_free(trucks, cli):
     base, *others = trucks[0].mesh.nodes
     for node in others:

@@ -2,6 +2,7 @@
 
 import json
 
+import pytest
 from live_mesh import PATIENCE_S, eventually
 from pages import aim_at, await_text, is_wider_than_phone, tap, text_of
 from test_board import open_board, press
@@ -13,7 +14,7 @@ LEAVE = "ALL CREWS LEAVE NOW"
 
 
 def warnings(console):
-    return [line["text"] for line in console.call("GET", "/v1/warnings").lines]
+    return [line["text"] for line in console.call("GET", "/v1/warnings", stale="true").lines]
 
 
 def test_a_warning_reaches_every_other_console_and_its_sender_sees_who_has_seen_it(trucks, cli):  # noqa: F811
@@ -58,7 +59,7 @@ def test_an_offer_and_a_seizure_are_warnings_and_an_accept_counts_as_seen(trucks
     step(second, "accept")
     assert warnings(second) == []
     catch_up(first, second)
-    step(first, "seize", reason="no answer")
+    step(first, "seize", reason="no answer", after=first.call("GET", "/v1/sectors").json["index"])
     eventually(lambda: warnings(second) == ["Seizure of sector-3 (no answer): see the sectors"])
 
 
@@ -95,3 +96,32 @@ def test_the_page_warns_and_sounds_until_seen(trucks, browser):  # noqa: F811
     [warning] = eventually(lambda: base.call("GET", "/v1/warnings").lines)
     base.call("POST", f"/v1/log/{warning['cursor']}/done")
     await_text(browser, "#recent", "Seen by truck-1. Not seen yet by truck-3.")
+
+
+def test_a_console_that_has_not_caught_up_does_not_say_that_no_warning_waits(trucks, cli, client):  # noqa: F811
+    base, second, _ = trucks
+    second.kill()
+    base.send(LEAVE, topic="message")
+    base.mesh.swap([node for node in base.mesh.nodes if node is not second], [second])
+    assert "whether a warning waits" in cli("warn", "--data", second.data, code=4).stderr
+    with pytest.raises(client.Refused, match="not caught up"):
+        client.Node(second.data).warnings()
+
+
+def test_a_truck_that_carries_a_siren_is_warned_and_told_of_a_seizure(trucks, cli):  # noqa: F811
+    base, second, third = trucks
+    roster = base.mesh.folder / "nodes.csv"
+    roster.write_text(roster.read_text().replace("truck-2,,console", "truck-2,,siren"))
+    base.log(cli("provision", roster, "--out", "bundles", "--rename", "--data", base.data, "--json")["index"])
+    base.log(step(second, "take").json["index"])
+    assert step(base, "seize", reason="no answer").status == 200
+    assert [receipt["target"] for receipt in base.send(LEAVE, topic="message")["receipts"]] == [second.id, third.id]
+    eventually(lambda: warnings(second) == [LEAVE, "Seizure of sector-3 (no answer): see the sectors"])
+
+
+def test_a_warning_awaits_a_truck_that_was_added_and_has_never_been_on(trucks, cli):  # noqa: F811
+    base = trucks[0]
+    roster = base.mesh.folder / "added.csv"
+    roster.write_text("id,role,name\n40,console,truck-40\n")
+    cli("provision", roster, "--out", "bundles", "--rename", "--data", base.data)
+    assert [receipt["target"] for receipt in base.send(LEAVE, topic="message")["receipts"]] == [2, 3, 40]

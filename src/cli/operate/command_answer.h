@@ -14,4 +14,7 @@ namespace emberline {
 [[nodiscard]] nlohmann::json ask_for_job(const NodeTarget& node, const std::string& target,
                                          const Timeout& timeout, Token given, std::string_view hint);
 
+// Of runs, sectors or warnings. It is undecided if the console knows too little.
+[[nodiscard]] std::vector<nlohmann::json> ask_for_list(const NodeTarget& node, const std::string& target);
+
 }  // namespace emberline

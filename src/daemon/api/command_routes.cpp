@@ -115,7 +115,8 @@ void read_topic_of(Submission& submission, const QueryOptions& options, const No
     submission.topic = topic_of(submission, options.text("topic"), roster);
     try {
         if (submission.address_fault.empty() && host.config().role == Role::console) {
-            check_targets(submission, submission.topic, expected, roster, !host.config().roster.empty());
+            check_targets(submission, submission.topic, expected, roster, !host.config().roster.empty(),
+                          host.node().consoles());
         }
     } catch (const InputError& error) {
         submission.address_fault = error.what();

@@ -25,7 +25,8 @@ std::string kind_of(NodeId unit, const RosterLog& roster) {
     return roster.directory().label_of(unit).kind;
 }
 
-void check_named(NodeId unit, std::string_view topic, const RosterLog& roster, bool is_roster_whole) {
+void check_named(NodeId unit, std::string_view topic, bool has_the_topic, const RosterLog& roster,
+                 bool is_roster_whole) {
     const std::string name = printable(roster.directory().name_of(unit));
     if (roster.holder(unit).is_retired) {
         throw InputError(name + " is retired");
@@ -33,7 +34,7 @@ void check_named(NodeId unit, std::string_view topic, const RosterLog& roster, b
     if (is_roster_whole && !roster.lists(unit)) {
         throw InputError(fmt::format("this console's roster has no unit {}", fmt::underlying(unit)));
     }
-    if (!member_owes_report(kind_of(unit, roster), topic)) {
+    if (!has_the_topic) {
         throw InputError(fmt::format("this command is for the topic {}, and the kind of {} is {}",
                                      in_quotes(topic), name, in_quotes(kind_of(unit, roster))));
     }
@@ -86,8 +87,8 @@ std::string checksum_of(const std::set<NodeId>& units) {
 }
 
 void check_targets(const Submission& submission, std::string_view topic,
-                   const std::optional<std::string>& expected, const RosterLog& roster,
-                   bool is_roster_whole) {
+                   const std::optional<std::string>& expected, const RosterLog& roster, bool is_roster_whole,
+                   const std::set<NodeId>& consoles) {
     const Instruction instruction = read_instruction(submission.payload, topic);
     if (!instruction.fault.empty()) {
         throw InputError(fmt::format(
@@ -99,12 +100,17 @@ void check_targets(const Submission& submission, std::string_view topic,
         plain_name(std::string{submission.payload.begin(), submission.payload.end()}).empty()) {
         throw InputError("this message is blank");
     }
+    // Whatever its kind, a console shows messages, and a unit may still hold the step that is called off.
+    const auto has_the_topic = [&](NodeId unit) {
+        return member_owes_report(kind_of(unit, roster), topic) || instruction.action == call_off_action ||
+               (topic == message_topic && consoles.contains(unit));
+    };
     for (const NodeId unit : submission.named_units.value_or(submission.targets)) {
-        check_named(unit, topic, roster, is_roster_whole);
+        check_named(unit, topic, has_the_topic(unit), roster, is_roster_whole);
     }
     const std::set<NodeId> units = units_of(submission, roster);
     std::set<NodeId> acting = units;
-    std::erase_if(acting, [&](NodeId unit) { return !member_owes_report(kind_of(unit, roster), topic); });
+    std::erase_if(acting, std::not_fn(has_the_topic));
     if (expected && checksum_of(acting) != *expected) {
         throw InputError("the roster has changed, so this command would go to other units than were shown");
     }

@@ -16,7 +16,8 @@ namespace emberline {
 // topic, nobody would owe a report, or a start time is for no target. `expected` is checksum_of() the units
 // that its sender takes to owe one. A bundle of the first release lists only the units that have labels.
 void check_targets(const Submission& submission, std::string_view topic,
-                   const std::optional<std::string>& expected, const RosterLog& roster, bool is_roster_whole);
+                   const std::optional<std::string>& expected, const RosterLog& roster, bool is_roster_whole,
+                   const std::set<NodeId>& consoles = {});
 
 // As `expect_targets` may give them, since a request has no room for a large zone's ids.
 [[nodiscard]] std::string checksum_of(const std::set<NodeId>& units);

@@ -22,7 +22,8 @@ public:
         }
         const auto answer = nlohmann::json::parse(response.body);
         const nlohmann::json index = answer.value("index", nlohmann::json{});
-        ErrandEnd end{index.is_null() ? 0 : index.get<LogIndex>(), answer.value("error", "")};
+        ErrandEnd end{index.is_null() ? 0 : index.get<LogIndex>(), answer.value("error", ""),
+                      answer.value("message", "")};
         end.refusal = end.error.empty() ? std::nullopt : std::optional{std::move(response)};
         timer_.cancel();
         boost::asio::post(timer_.get_executor(), std::exchange(release_, {}));
@@ -51,6 +52,19 @@ private:
 };
 
 }  // namespace
+
+LogIndex last_index(const std::vector<ErrandEnd>& ends) {
+    return ends.empty() ? 0 : std::ranges::max_element(ends, {}, &ErrandEnd::index)->index;
+}
+
+std::optional<HttpResponse> first_refusal(const std::vector<ErrandEnd>& ends) {
+    const auto lost = std::ranges::find_if(
+        ends, [](const ErrandEnd& end) { return end.refusal && end.error != "overtaken"; });
+    if (lost != ends.end() && lost->error == "expired") {
+        return error_response(HttpStatus::timed_out, "timed_out", "it could not go out in time; ask again");
+    }
+    return lost == ends.end() ? std::nullopt : lost->refusal;
+}
 
 void Errands::send(const HttpRequest& cause, Errand errand, std::function<void(ErrandEnd)> then) const {
     HttpRequest request = cause;

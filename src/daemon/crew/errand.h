@@ -16,8 +16,14 @@ struct Errand {
 struct ErrandEnd {
     LogIndex index = 0;                   // if this console's log has it, whatever its verdict
     std::string error;                    // empty if it got as far as was asked
-    std::optional<HttpResponse> refusal;  // with that
+    std::string message;                  // with that
+    std::optional<HttpResponse> refusal;  // likewise
 };
+
+[[nodiscard]] LogIndex last_index(const std::vector<ErrandEnd>& ends);
+// For a job that may be repeated. Of the first that is not in the log, or counts for nothing there. A
+// superseded one is not among them.
+[[nodiscard]] std::optional<HttpResponse> first_refusal(const std::vector<ErrandEnd>& ends);
 
 class Errands {
 public:

@@ -1,5 +1,9 @@
 #include "daemon/crew/kind_reader.h"
 
+#include <fmt/core.h>
+
+#include <utility>
+
 #include "daemon/http/bad_input.h"
 
 namespace emberline {
@@ -18,25 +22,46 @@ bool is_signed(const Entry& entry) {
 }
 
 bool may_count_elsewhere(const Entry& entry) {
-    return entry.verdict == Verdict::unknown || (entry.verdict == Verdict::unproven && is_signed(entry));
+    return entry.verdict == Verdict::unknown || entry.awaits_proof ||
+           (entry.verdict == Verdict::unproven && is_signed(entry));
 }
 
-void KindReader::read(const ExchangePointer& exchange, LogIndex index,
-                      const std::function<void(Node&, Instant)>& then) {
+HttpResponse refusal_for(Doubt doubt, std::string_view what) {
+    if (doubt == Doubt::behind) {
+        return error_response(
+            HttpStatus::unavailable, "catching_up",
+            fmt::format(
+                "this console has not caught up since it started, so it cannot tell {}; ask again shortly",
+                what));
+    }
+    return error_response(
+        HttpStatus::unavailable, "refilling",
+        fmt::format(
+            "this console lacks a part of the incident's log, or cannot judge it, so it cannot tell {}",
+            what));
+}
+
+void KindReader::read(const ExchangePointer& exchange, LogIndex index, const Then& then) {
     await(exchange, std::max(index, host_.delivered()), WallClock::now(), then);
 }
 
-bool KindReader::is_whole() const {
-    return !doubted_at_ && host_.node().first_index() <= incident_.value_or(0) + 1;
+Doubt KindReader::doubt() const {
+    if (doubted_at_ || has_left_out_ || host_.node().first_index() > incident_.value_or(0) + 1) {
+        return Doubt::incomplete;
+    }
+    return caught_up_at_ ? Doubt::none : Doubt::behind;
 }
 
-void KindReader::await(const ExchangePointer& exchange, LogIndex index, WallTime since,
-                       const std::function<void(Node&, Instant)>& then) {
+void KindReader::await(const ExchangePointer& exchange, LogIndex index, WallTime since, const Then& then) {
     host_.soon([=, this](Node& node, Instant now) {
+        caught_up_at_ =
+            node.is_caught_up() ? std::optional{caught_up_at_.value_or(host_.delivered())} : std::nullopt;
         advance(node, now);
         const WallDuration idle = WallClock::now() - std::max(since, moved_at_);
-        if (!search_ && through_.index >= index && incident_ == node.incident_began_at()) {
-            refusing_bad_input(*exchange, [&] { then(node, now); });
+        if (!search_ &&
+            through_.index >= std::max(index, std::min(caught_up_at_.value_or(0), host_.delivered())) &&
+            incident_ == node.incident_began_at()) {
+            refusing_bad_input(*exchange, [&] { then(doubt(), node, now); });
         } else if (idle > host_.pace().real(patience)) {
             exchange->reply(error_response(HttpStatus::unavailable, "refilling",
                                            "this node cannot read a part of its log just now"));
@@ -60,10 +85,12 @@ void KindReader::advance(Node& node, Instant now) {
         through_ = {*incident_, node.hash_at(*incident_).value_or(0)};
         search_.reset();
         doubted_at_.reset();
+        has_left_out_ = false;
         on_start_(*incident_);
     }
     if (const LogIndex end = host_.delivered(); !search_ && through_.index < end) {
-        search_.emplace(filter_, through_.index + 1, end, count_max_);
+        search_.emplace(kind_.filter, through_.index + 1, end, kind_.count_max);
+        is_searching_ = true;
         search_end_ = {end, node.hash_at(end).value_or(0)};
     }
     const auto progress = search_ ? host_.advance(*search_) : EntrySearch::Progress::damaged;
@@ -71,14 +98,19 @@ void KindReader::advance(Node& node, Instant now) {
         moved_at_ = progress == EntrySearch::Progress::unfinished ? WallClock::now() : moved_at_;
         return;
     }
+    std::vector<LogIndex>& found = search_->found();
+    has_left_out_ = (std::exchange(is_searching_, false) && found.size() >= kind_.count_max) || has_left_out_;
     std::vector<service::Delivery> entries;
-    for (std::vector<LogIndex>& found = search_->found();
-         !found.empty() && entries.size() < entries_at_once_max; found.pop_back()) {
+    for (std::size_t read = 0; !found.empty() && read < entries_at_once_max; ++read, found.pop_back()) {
         service::Reading reading = host_.read(now, found.back());
-        if (!std::holds_alternative<service::Delivery>(reading)) {
+        auto* const delivery = std::get_if<service::Delivery>(&reading);
+        if (delivery == nullptr) {
             break;
         }
-        entries.push_back(std::get<service::Delivery>(std::move(reading)));
+        moved_at_ = WallClock::now();
+        if (kind_.topic.empty() || delivery->entry.topic == kind_.topic) {
+            entries.push_back(std::move(*delivery));
+        }
     }
     is_checking_ = true;
     host_.checker().check(std::move(entries), std::bind_front(&KindReader::take, this));
@@ -89,7 +121,7 @@ void KindReader::take(std::vector<Entry> checked) {
     for (Entry& entry : checked) {
         moved_at_ = WallClock::now();
         if (entry.verdict == Verdict::applies) {
-            on_entry_(std::move(entry));
+            has_left_out_ = !on_entry_(std::move(entry)) || has_left_out_;
         } else if (may_count_elsewhere(entry)) {
             doubted_at_ = moved_at_;
         }

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <cmath>
 #include <ranges>
 
 #include "core/base/require.h"
@@ -56,34 +55,56 @@ void add_step(CheckedPlan& checked, const std::string& to, std::string_view word
     }
 }
 
+// A comma with no quotes around it pushes the rest of its cell into the next, which may be one for notes.
+void check_next_cells(const CsvReader& table, CsvColumn to, CsvColumn start, std::span<const CsvColumn> used,
+                      const RosterLog& roster) {
+    const auto note_after = [&](CsvColumn column) {
+        const CsvColumn next{static_cast<std::size_t>(column) + 1};
+        return std::ranges::count(used, next) > 0 ? "" : std::string{table.text(next)};
+    };
+    constexpr std::size_t group_digits = 3;
+    const std::string digits = note_after(start);
+    if (!table.text(start).empty() && digits.size() == group_digits && parse_number<unsigned>(digits)) {
+        table.fail(start,
+                   fmt::format("is followed by {}; write thousands with no separator", in_quotes(digits)));
+    }
+    if (const std::string name = note_after(to);
+        !name.empty() && (plain_name(name).starts_with(zone_prefix) || !roster.called(name).empty())) {
+        table.fail(to, fmt::format("is followed by {}; put quotes around a list", in_quotes(name)));
+    }
+    if (table.has_text_past_titles()) {
+        table.fail("it has text past its columns; put quotes around a list");
+    }
+}
+
 }  // namespace
 
 std::vector<CheckedPlan> read_plans(const std::filesystem::path& file, const RosterLog& roster) {
     constexpr std::array columns{"plan", "to|targets", "action", "start_s|start"};
     CsvReader table{file, {columns[0], columns[1], columns[2], columns[3]}};
+    const std::array used{table.column(columns[0]), table.column(columns[1]), table.column(columns[2]),
+                          table.column(columns[3])};
+    const auto [name_column, to, action, start] = used;
     std::vector<CheckedPlan> plans;
     while (table.next()) {
-        const std::string name = plain_name(table.text(table.column(columns[0])));
+        const std::string name = plain_name(table.text(name_column));
         if (name.empty() || short_text_fault(name)) {
-            table.fail(table.column(columns[0]), "is no name of up to 32 bytes");
+            table.fail(name_column, "is no name of up to 32 bytes");
         }
         auto plan = std::ranges::find(plans, name, [](const CheckedPlan& one) { return one.plan.name; });
         plan = plan != plans.end() ? plan : plans.insert(plan, {.plan = {.name = name}});
+        std::string place;  // the table's own messages have it
         try {
-            const std::string_view start = table.text(table.column(columns[3]));
-            // A spreadsheet may write 15 as 15.0.
-            const double start_s = start.empty() ? 0 : parse_number<double>(start).value_or(-1);
-            if (std::clamp<double>(std::floor(start_s), 0, start_max_s) != start_s ||
-                table.has_text_past_titles()) {
-                throw InputError(fmt::format(
-                    "its start is no whole number of seconds up to {}, or is not last", start_max_s));
+            if (table.text(name_column).starts_with("--")) {
+                table.fail(name_column, "would count as that plan; to leave a step out, delete its row");
             }
-            add_step(*plan, std::string{table.text(table.column(columns[1]))},
-                     table.text(table.column(columns[2])), static_cast<std::uint32_t>(start_s), roster);
+            const auto start_s = static_cast<std::uint32_t>(
+                table.text(start).empty() ? 0 : table.integer(start, 0, start_max_s));
+            check_next_cells(table, to, start, used, roster);
+            place = fmt::format("{}, line {}: ", file.string(), table.line());
+            add_step(*plan, std::string{table.text(to)}, table.text(action), start_s, roster);
         } catch (const InputError& error) {
-            if (plan->fault.empty()) {
-                plan->fault = fmt::format("{}, line {}: {}", file.string(), table.line(), error.what());
-            }
+            plan->fault = plan->fault.empty() ? place + error.what() : plan->fault;
         }
     }
     return plans;

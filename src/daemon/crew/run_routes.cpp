@@ -10,20 +10,18 @@
 #include "core/base/require.h"
 #include "core/base/short_text.h"
 #include "daemon/api/command_topic.h"
-#include "daemon/api/log_routes.h"
-#include "daemon/host/standing_commands.h"
+#include "daemon/api/target_words.h"
+#include "daemon/http/bad_input.h"
 #include "daemon/words/instruction.h"
 #include "table/text.h"
 
 namespace emberline {
 namespace {
 
-constexpr std::uint64_t entries_max = 8192;
 constexpr std::uint64_t listed_default = 5;
 constexpr std::uint64_t listed_max = 16;
-constexpr std::size_t later_max = 64;  // of a unit's commands, to find one of a topic
-constexpr int tries_max = 64;          // to send the steps that a run lacks
-constexpr std::uint32_t lead_s = 10;   // a command has reached its units by then
+constexpr std::chrono::seconds catch_up_patience{10};
+constexpr std::chrono::milliseconds catch_up_gap{100};
 
 // Any console can make a try of the same command.
 Errand keyed(std::string text) {
@@ -32,12 +30,6 @@ Errand keyed(std::string text) {
     const std::string key = fmt::format("{:.8}-{:.4}-{:.4}-{:.4}-{}", digits, digits.substr(8),
                                         digits.substr(12), digits.substr(16), digits.substr(20));
     return {std::move(text), {{"retry_key", key}, {"subject", std::string{run_subject}}}};
-}
-
-Errand step_errand(RunId id, std::size_t place, const Step& step) {
-    Errand errand = keyed(step_text(id, place, step));
-    errand.options.insert({{"targets", step.to}, {"topic", step.topic}});
-    return errand;
 }
 
 Document plan_document(const CheckedPlan& checked) {
@@ -65,24 +57,19 @@ std::optional<RunId> id_in(const QueryOptions& options) {
     return text ? parse_number<RunId>(*text) : std::nullopt;
 }
 
-// Whether a command of the step's topic has stood at the unit since the run began, or may have.
-bool has_later(const Run& run, const Step& step, NodeId unit, LogIndex last, Node& node, Instant now) {
-    const auto found = run.head.index < last
-                           ? StandingCommands{later_max}.search(node, now, unit, {run.head.index + 1, last})
-                           : StandingCommands::Found{};
-    return !found || found->has_gap || found->last.contains(step.topic);
-}
-
-RunChoice choice_in(const HttpRequest& request) {
-    const QueryOptions options{request, {"id", "plan", "given", "giver", "timeout_s"}};
-    return {id_in(options), options.text("plan")};
-}
-
-LogIndex last_index(const std::vector<ErrandEnd>& ends) {
-    return ends.empty() ? 0 : std::ranges::max_element(ends, {}, &ErrandEnd::index)->index;
-}
-
 }  // namespace
+
+HttpResponse left_as_it_is(const Run& run, std::string_view why) {
+    return error_response(
+        HttpStatus::conflict, "overtaken",
+        fmt::format("{}, run {}, is left as it is, since {}; if you mean it, ask again with its id",
+                    printable(run.plan.name), run.id, why));
+}
+
+HttpResponse has_other_steps(const Run& run) {
+    return error_response(HttpStatus::conflict, "key_reused",
+                          fmt::format("run {} has other steps; to start a new one, give no id", run.id));
+}
 
 RunRoutes::RunRoutes(NodeHost& host, const Logbook& logbook, const Errands& errands,
                      std::filesystem::path file)
@@ -90,14 +77,38 @@ RunRoutes::RunRoutes(NodeHost& host, const Logbook& logbook, const Errands& erra
       errands_(errands),
       file_(std::move(file)),
       reader_(
-          host, {.subject = std::string{run_subject}}, entries_max, [this](LogIndex) { runs_ = {}; },
-          std::bind_front(&Runs::add, &runs_)),
+          host, {{.subject = std::string{run_subject}}},
+          [this](LogIndex incident) { runs_ = Runs{incident}; }, std::bind_front(&Runs::add, &runs_)),
       table_(host, logbook) {}
 
+RunChoice RunRoutes::choice_in(const HttpRequest& request) {
+    const QueryOptions options{request, {"id", "plan", "given", "giver", "timeout_s"}};
+    return {id_in(options), options.text("plan")};
+}
+
+Errand RunRoutes::step_errand(RunId id, std::size_t place, const Step& step) {
+    Errand errand = keyed(step_text(id, place, step));
+    errand.options.insert({{"targets", step.to}, {"topic", step.topic}});
+    return errand;
+}
+
+Errand RunRoutes::note() {
+    return {"which run is the last?", {{"subject", std::string{run_subject}}, {"wait", "delivered"}}, true};
+}
+
 void RunRoutes::on_update(const CommandUpdate& update) {
-    if (const auto report = update.receipts.empty() ? std::nullopt : host_.node().command(update.ticket);
-        report && report->submission.subject == run_subject) {
+    const auto report = update.receipts.empty() ? std::nullopt : host_.node().command(update.ticket);
+    if (!report || report->submission.subject != run_subject) {
+        return;
+    }
+    if (!report->submission.topic.empty()) {
         table_.note(update);
+    } else if (update.index &&
+               update.receipts == std::vector<Receipt>{{host_.config().id, ReceiptState::delivered}}) {
+        // A head, which nothing else would answer.
+        host_.soon([index = *update.index](Node& node, Instant now) {
+            node.report_outcome(now, index, Outcome::done);
+        });
     }
 }
 
@@ -114,42 +125,57 @@ void RunRoutes::list_plans(const HttpRequest& request, const ExchangePointer& ex
 
 void RunRoutes::list(const HttpRequest& request, const ExchangePointer& exchange) {
     const QueryOptions options{request, {"id", "plan", "limit", "stale"}};
-    if (auto refusal = refusal_until_caught_up(host_.node(), options)) {
-        return exchange->reply(std::move(*refusal));
-    }
     const RunChoice choice{id_in(options), options.text("plan")};
     const std::uint64_t limit =
         std::min(options.whole_number("limit", 1).value_or(listed_default), listed_max);
-    reader_.read(exchange, 0, [=, this, is_limited = options.text("limit").has_value()](Node&, Instant now) {
+    const bool is_limited = options.text("limit").has_value();
+    reader_.read(exchange, 0, [=, this, is_stale = options.flag("stale")](Doubt doubt, Node&, Instant now) {
         // Neither tests nor newer runs may push out a plan that may have to be called off.
         const auto waits = [&](const auto& each) {
-            return !is_limited && table_.is_early(each.second, now) && table_.is_open(each.second);
+            return !is_limited && table_.may_be_early(each.second, now) && table_.is_open(each.second);
         };
-        std::deque<Run> runs;
+        std::deque<RunId> runs;
         for (const Run& run : runs_.newest_first()) {
             const bool is_last = &run == &runs_.newest_first().front() && !choice.id && !choice.name;
             if (is_last ||
                 (choice.fits(run) && (runs.size() < limit || std::ranges::any_of(run.sent, waits)))) {
-                runs.push_back(run);
+                runs.push_back(run.id);
             }
         }
-        add_tables(exchange, std::move(runs), "");
+        if (!is_stale && doubt != Doubt::none && (runs.empty() || !host_.node().is_caught_up())) {
+            return exchange->reply(refusal_for(doubt, "which runs there are"));
+        }
+        const auto answer = [exchange](const Document& tables) {
+            std::string lines;
+            std::ranges::for_each(tables, [&](const Document& table) { lines += to_line(table); });
+            exchange->reply({.content_type = json_lines_type, .body = std::move(lines)});
+        };
+        make_tables(exchange, std::move(runs), doubt, answer, Document::array());
     });
 }
 
+Document RunRoutes::document(const Run& run, Doubt doubt, Instant now) {
+    Document table = table_.document(run, now);
+    table["whole"] = doubt == Doubt::none;
+    return table;
+}
+
 // One at a time, since the same thread serves the radio.
-void RunRoutes::add_tables(const ExchangePointer& exchange, std::deque<Run> runs, std::string lines) {
+void RunRoutes::make_tables(const ExchangePointer& exchange, std::deque<RunId> runs, Doubt doubt,
+                            std::function<void(Document)> then, Document tables) {
     if (runs.empty()) {
-        return exchange->reply({.content_type = json_lines_type, .body = std::move(lines)});
+        return then(std::move(tables));
     }
-    host_.soon(
-        [this, exchange, runs = std::move(runs), lines = std::move(lines)](Node& node, Instant now) mutable {
-            table_.refresh(runs.front());
-            seek_receipts(runs.front(), node, now);
-            lines += to_line(table_.document(runs.front(), now));
-            runs.pop_front();
-            add_tables(exchange, std::move(runs), std::move(lines));
-        });
+    host_.soon([=, this, runs = std::move(runs), then = std::move(then), tables = std::move(tables)](
+                   Node& node, Instant now) mutable {
+        if (const Run* const run = runs_.last({runs.front()})) {
+            table_.refresh(*run);
+            seek_receipts(*run, node, now);
+            tables.push_back(document(*run, doubt, now));
+        }
+        runs.pop_front();
+        make_tables(exchange, std::move(runs), doubt, std::move(then), std::move(tables));
+    });
 }
 
 // Receipts go to a command's sender, and the others learn of them by a census. If the sender is gone, this
@@ -164,7 +190,8 @@ void RunRoutes::seek_receipts(const Run& run, Node& node, Instant now) {
     node.want_census(now, false);
     const bool is_gone = std::ranges::count(node.status(now).sources, run.head.console) == 0;
     for (const auto& [place, entry] : run.sent) {
-        if (is_gone && !entry.if_quiet_since && table_.is_open(entry) && adopted_.insert(entry.hash).second) {
+        if (is_gone && entry.giver && !entry.if_quiet_since && table_.is_open(entry) &&
+            adopted_.insert(entry.hash).second) {
             Errand errand = step_errand(run.id, place, run.plan.steps[place]);
             errand.options.insert({{"wait", "queued"}, {"expiry_s", "1"}, {"waited_s", "2"}});  // never anew
             errands_.send({}, std::move(errand), [](const ErrandEnd&) {});
@@ -199,181 +226,78 @@ void RunRoutes::start(const HttpRequest& request, const ExchangePointer& exchang
         shown && *shown != plan_document(checked).value("checksum", "")) {
         throw InputError("the plan or the roster has changed since it was shown; look at it again");
     }
-    const bool is_first_try = !id_in(options) || options.flag("first_try");
+    if (const std::optional<RunId> id = id_in(options); id && !options.flag("first_try")) {
+        return finish_run(request, exchange, {id}, checked.plan);
+    }
+    const auto lists_zones = [this](const Step& step) {
+        return parse_targets(step.to, host_.node().roster()).named_units.has_value();
+    };
+    if (!host_.node().is_caught_up() && std::ranges::any_of(checked.plan.steps, lists_zones)) {
+        if (WallClock::now() - request.came_by > host_.pace().real(catch_up_patience)) {
+            throw InputError(
+                "this console has not caught up, and may not know the members of a list of zones, so no step "
+                "was sent");
+        }
+        return exchange->after(
+            catch_up_gap, [=, this] { refusing_bad_input(*exchange, [&] { start(request, exchange); }); });
+    }
     const RunId id = id_in(options).value_or(static_cast<RunId>(fresh_number()));
     // It outlasts its steps, so that none is sent without it.
     std::vector<Errand> errands{keyed(head_text(id, checked.plan))};
     errands.front().options.emplace(
         "expiry_s", std::to_string((2 * expiry_default * host_.config().radio.slowdown).count()));
-    // An earlier try may have been called off since, so a later one sends its steps as finish() does.
-    for (std::size_t place = 0; is_first_try && place < checked.units.size(); ++place) {
+    if (!checked.plan.is_test) {  // only a command with a target has a span, for later steps to copy
+        errands.front().options.insert(
+            {{"targets", targets_text({&host_.config().id, 1})}, {"topic", "none"}});
+    }
+    std::vector<std::size_t> places;
+    for (std::size_t place = 0; place < checked.units.size(); ++place) {
         const std::vector<NodeId>& units = checked.units[place];
+        places.push_back(place);
         errands.push_back(step_errand(id, place, checked.plan.steps[place]));
         errands.back().options.emplace("expect_targets", checksum_of({units.begin(), units.end()}));
     }
     for (Errand& errand : errands) {
-        errand.options.emplace("first_try", fmt::to_string(is_first_try));
+        errand.options.emplace("first_try", "true");
     }
-    errands_.send_all(request, std::move(errands), [=, this](std::vector<ErrandEnd> ends) {
-        if (ends.front().refusal) {
-            return exchange->reply(std::move(*ends.front().refusal));
+    errands_.send_all(request, std::move(errands), [=, this](const std::vector<ErrandEnd>& ends) {
+        if (const ErrandEnd& head = ends.front(); head.refusal && head.error != "overtaken") {
+            return exchange->reply(*head.refusal);
         }
-        const LogIndex last = last_index(ends);
-        with_run(exchange, {id}, last, [=, this](const Run& run, Node&, Instant now) {
-            if (run.plan != checked.plan) {
-                exchange->reply(error_response(
-                    HttpStatus::conflict, "key_reused",
-                    fmt::format("run {} has other steps; to start a new one, give no id", id)));
-            } else if (is_first_try) {
-                exchange->reply(response(run, now));
-            } else {
-                send_next_step(request, exchange, id, last, tries_max);
-            }
+        with_run(exchange, {id}, last_index(ends), [=, this](const Run& run, Doubt doubt, Instant now) {
+            run.plan == checked.plan
+                ? answer_sent(exchange, run, doubt, now, places, std::span{ends}.subspan(1))
+                : exchange->reply(has_other_steps(run));
         });
     });
 }
 
-HttpResponse RunRoutes::response(const Run& run, Instant now) {
-    return {.body = to_line(table_.document(run, now))};
+void RunRoutes::answer_sent(const ExchangePointer& exchange, const Run& run, Doubt doubt, Instant now,
+                            const std::vector<std::size_t>& places, std::span<const ErrandEnd> ends) {
+    Document table = document(run, doubt, now);
+    for (std::size_t sent = 0; sent < places.size(); ++sent) {
+        if (!run.sent.contains(places[sent]) && !ends[sent].message.empty()) {
+            Document& summary = table.at("steps").at(places[sent]).at("summary");
+            summary = fmt::format("{} ({})", summary.get<std::string>(), ends[sent].message);
+        }
+    }
+    exchange->reply({.body = to_line(table)});
 }
 
 void RunRoutes::with_run(const ExchangePointer& exchange, const RunChoice& choice, LogIndex index,
-                         std::function<void(const Run&, Node&, Instant)> then) {
-    reader_.read(exchange, index, [=, this, then = std::move(then)](Node& node, Instant now) {
-        const Run* const run = runs_.last(choice);
-        if (run == nullptr) {
-            return exchange->reply(
-                error_response(HttpStatus::not_found, "not_found",
-                               "this console's log has no such run in the present incident"));
+                         WithRun then) {
+    reader_.read(exchange, index, [=, this, then = std::move(then)](Doubt doubt, Node&, Instant now) {
+        if (const Run* const run = runs_.last(choice)) {
+            table_.refresh(*run);
+            then(*run, doubt, now);
+        } else if (doubt != Doubt::none) {
+            exchange->reply(refusal_for(doubt, "whether there is such a run"));
+        } else {
+            exchange->reply(error_response(
+                HttpStatus::not_found, "not_found",
+                "the log has no such run in the present incident; to start a plan anew, give no id"));
         }
-        table_.refresh(*run);
-        then(*run, node, now);
     });
-}
-
-// The last run may be beyond a cut, or in this console's own queue. So a note goes with the errands, and the
-// log up to that decides. Nobody can have meant a run that comes to light only then.
-void RunRoutes::with_last_run(const HttpRequest& request, const ExchangePointer& exchange,
-                              const RunChoice& choice, std::vector<Errand> errands,
-                              const std::function<void(const Run&, Instant)>& then) {
-    if (!choice.id) {
-        errands.push_back(
-            {"which run is the last?", {{"subject", std::string{run_subject}}, {"wait", "delivered"}}, true});
-    }
-    const auto go_on = [=, known = reader_.through()](const Run& run, Node&, Instant now) {
-        if (run.head.index <= known) {
-            return then(run, now);
-        }
-        exchange->reply(error_response(HttpStatus::conflict, "overtaken",
-                                       fmt::format("{}, run {}, is left as it is, since this console has "
-                                                   "only now heard of it; if you mean it, ask again",
-                                                   printable(run.plan.name), run.id)));
-    };
-    errands_.send_all(request, std::move(errands), [=, this](std::vector<ErrandEnd> ends) {
-        const auto lost =
-            std::ranges::find_if(ends, [](const ErrandEnd& end) { return end.refusal.has_value(); });
-        lost != ends.end() ? exchange->reply(std::move(lost->refusal.value()))
-                           : with_run(exchange, choice, last_index(ends), go_on);
-    });
-}
-
-void RunRoutes::finish(const HttpRequest& request, const ExchangePointer& exchange) {
-    reader_.read(exchange, 0, [=, this, choice = choice_in(request)](Node&, Instant) {
-        with_last_run(request, exchange, choice, {}, [=, this](const Run& run, Instant) {
-            send_next_step(request, exchange, run.id, 0, tries_max);
-        });
-    });
-}
-
-// The condition overrides the step if its first try, another console's or a call-off gets into the log before
-// it. A first try that comes after it was given earlier, and is superseded.
-void RunRoutes::send_next_step(const HttpRequest& request, const ExchangePointer& exchange, RunId id,
-                               LogIndex index, int tries) {
-    with_run(exchange, {id}, index, [=, this](const Run& run, Node& node, Instant now) {
-        // A step is as old as its run, so it must undo nothing that has been given since.
-        std::string barred;
-        const auto may_go = [&](std::size_t place) {
-            const std::vector<NodeId> units = units_of(run.plan.steps[place], node.roster());
-            const auto unit = std::ranges::find_if(units, [&](NodeId each) {
-                return has_later(run, run.plan.steps[place], each, host_.delivered(), node, now);
-            });
-            if (unit != units.end()) {
-                barred += fmt::format("step {} is not sent, since it may undo a later command to {}; ",
-                                      place + 1, node.roster().directory().name_of(*unit));
-            }
-            return unit == units.end();
-        };
-        const std::size_t end = run.call_offs.empty() && tries > 0 ? run.plan.steps.size() : 0;
-        std::size_t place = 0;
-        while (place < end && (run.sent.contains(place) || !may_go(place))) {
-            ++place;
-        }
-        if (place == end) {
-            return exchange->reply(
-                barred.empty() ? response(run, now)
-                               : error_response(HttpStatus::conflict, "overtaken",
-                                                printable(barred) + "send what is still wanted yourself"));
-        }
-        if (!reader_.is_whole()) {
-            throw InputError("this console lacks a part of the log, which may have the step; use another");
-        }
-        // It keeps its time in the sequence, as far as that can still be kept.
-        Step step = run.plan.steps[place];
-        const Freshness age = host_.freshness(now, run.head);
-        const auto passed_s = static_cast<std::uint32_t>(std::clamp<std::int64_t>(
-            std::chrono::floor<std::chrono::seconds>(age.since_stamp.value_or(Duration{})).count(), 0,
-            step.start_s));
-        const std::uint32_t least_s =
-            std::min(step.start_s, lead_s * static_cast<std::uint32_t>(host_.config().radio.slowdown));
-        step.start_s = passed_s == step.start_s ? 0 : std::max(step.start_s - passed_s, least_s);
-        Errand errand = step_errand(id, place, step);
-        errand.options.erase("retry_key");
-        const LogIndex since = reader_.through();
-        errand.options.emplace("if_quiet_since", std::to_string(since));
-        errands_.send(request, std::move(errand), [=, this](const ErrandEnd& sent) {
-            if (sent.index > since && sent.error != "revoked" && sent.error != "in_doubt") {
-                send_next_step(request, exchange, id, sent.index, tries - 1);
-            } else {
-                exchange->reply(sent.refusal.value_or(
-                    error_response(HttpStatus::timed_out, "timed_out", "a step is still on its way")));
-            }
-        });
-    });
-}
-
-void RunRoutes::call_off(const HttpRequest& request, const ExchangePointer& exchange) {
-    reader_.read(exchange, 0, [=, this, choice = choice_in(request)](Node&, Instant) {
-        const Run* const last = runs_.last(choice);
-        const auto is_open = [this](const auto& each) { return table_.is_open(each.second); };
-        std::vector<Errand> errands;
-        // Two crews may each have started the plan, and a gate holds both their steps.
-        for (const Run& run : runs_.newest_first()) {
-            if (&run == last ||
-                (choice.fits(run) && run.plan.name == last->plan.name &&
-                 (run.sent.size() < run.plan.steps.size() || std::ranges::any_of(run.sent, is_open)))) {
-                add_call_offs(run, errands);
-            }
-        }
-        with_last_run(request, exchange, choice, std::move(errands),
-                      [=, this](const Run& run, Instant now) { exchange->reply(response(run, now)); });
-    });
-}
-
-void RunRoutes::add_call_offs(const Run& run, std::vector<Errand>& errands) {
-    table_.refresh(run);
-    for (std::size_t place = 0; place < run.plan.steps.size(); ++place) {
-        const Step step{.topic = run.plan.steps[place].topic, .action = std::string{call_off_action}};
-        const std::vector<NodeId> units = table_.to_call_off(run, place);
-        // By their ids, since a unit that has left the zone still holds the step.
-        for (std::size_t first = 0; first < units.size(); first += targets_max) {
-            const auto some = std::span{units}.subspan(first, std::min(targets_max, units.size() - first));
-            errands.push_back({step_text(run.id, place, step),
-                               {{"targets", targets_text(some)},
-                                {"topic", step.topic},
-                                {"subject", std::string{run_subject}},
-                                {"urgent", "true"}}});
-        }
-    }
 }
 
 }  // namespace emberline

@@ -114,10 +114,17 @@ void RunTable::refresh(const Run& run) {
 
 // A step that the log lacks may still be on its way, to the units that it had when the run began, or has now.
 RunTable::Cells RunTable::cells_of(const Run& run, std::size_t place) {
-    if (run.sent.contains(place)) {
-        return cells_of(run.sent.at(place));
-    }
     Cells cells;
+    for (auto [sent, end] = run.sent.equal_range(place); sent != end; ++sent) {
+        for (const auto& [unit, cell] : cells_of(sent->second)) {
+            if (!cells.contains(unit) || !is_superseded_at(sent->second, unit)) {
+                cells[unit] = cell;
+            }
+        }
+    }
+    if (run.sent.contains(place)) {
+        return cells;
+    }
     try {
         for (const LogIndex index : {run.head.index, end_of_log}) {
             for (const NodeId unit : units_of(run.plan.steps.at(place), host_.node().roster(), index)) {
@@ -129,23 +136,53 @@ RunTable::Cells RunTable::cells_of(const Run& run, std::size_t place) {
     return cells;
 }
 
-bool RunTable::is_open(const Entry& entry) {
-    return std::ranges::any_of(cells_of(entry),
+bool RunTable::has_open(const Cells& cells) {
+    return std::ranges::any_of(cells,
                                [](const auto& cell) { return cell.second.receipt < ReceiptState::done; });
 }
 
-bool RunTable::is_early(const Entry& entry, Instant now) const {
-    return host_.freshness(now, entry).since_stamp.value_or(Duration::max()) < start_of(entry);
+bool RunTable::is_open(const Entry& entry) {
+    return has_open(cells_of(entry));
+}
+
+Duration RunTable::surely_passed(const Entry& entry, Instant now) const {
+    const Freshness age = host_.freshness(now, entry);
+    const bool knows_wait = entry.waited_s != waited_unknown;
+    const Duration wait = std::chrono::seconds{entry.waited_s};
+    return std::max(age.since_stamp.value_or(knows_wait ? age.age_min - wait : Duration{}), Duration{});
+}
+
+bool RunTable::may_be_early(const Entry& entry, Instant now) const {
+    return surely_passed(entry, now) < start_of(entry);
+}
+
+std::vector<NodeId> RunTable::overtaken_at(const Run& run, std::size_t place) {
+    std::set<NodeId> lost;
+    std::set<NodeId> stands;
+    for (auto [sent, end] = run.sent.equal_range(place); sent != end; ++sent) {
+        for (const NodeId unit : cells_of(sent->second) | std::views::keys) {
+            (is_superseded_at(sent->second, unit) ? lost : stands).insert(unit);
+        }
+    }
+    std::erase_if(lost, [&](NodeId unit) { return stands.contains(unit); });
+    return {lost.begin(), lost.end()};
 }
 
 std::vector<NodeId> RunTable::to_call_off(const Run& run, std::size_t place) {
+    std::vector<NodeId> units = may_act(run, place);
+    std::erase_if(units, std::bind_front(&RunTable::is_retired, this));
+    return units;
+}
+
+// A siren that has failed may have been interrupted, and sound on. A unit may carry out a superseded command.
+std::vector<NodeId> RunTable::may_act(const Run& run, std::size_t place) {
     const Step& step = run.plan.steps.at(place);
     const bool lasts = step.topic == siren_topic && step.action != "stop";
+    const bool is_unsafe = step.action == "open" || step.action == "sound";
     Cells cells = run.plan.is_test ? Cells{} : cells_of(run, place);
     std::erase_if(cells, [&](const auto& each) {
         const ReceiptState receipt = each.second.receipt;
-        return (receipt >= ReceiptState::done && (!lasts || receipt != ReceiptState::done)) ||
-               host_.node().roster().holder(each.first).is_retired;
+        return receipt == ReceiptState::cancelled ? is_unsafe : receipt >= ReceiptState::done && !lasts;
     });
     for (auto [call_off, end] = run.call_offs.equal_range(place); call_off != end; ++call_off) {
         for (const auto& [unit, cell] : cells_of(call_off->second)) {
@@ -164,19 +201,22 @@ Document RunTable::row(const Step& step, const Entry* entry, const Cells& cells,
         starts = date->time + std::chrono::round<DayTime::duration>(host_.on_machine_clock(start_of(*entry)) *
                                                                     host_.config().radio.slowdown);
     }
-    const bool waits = entry != nullptr && is_early(*entry, now);
+    const bool waits = entry != nullptr && may_be_early(*entry, now);
     const Progress if_unsent = is_called_off ? Progress::called_off : Progress::not_sent;
     std::map<Progress, std::size_t> counts;
     Document units = Document::array();
     for (const auto& [unit, cell] : cells) {
+        const bool is_out_of_reach = is_called_off && cell.receipt < ReceiptState::done && is_retired(unit);
+        const std::string reason = is_out_of_reach ? "it is retired, so no call-off reaches it" : cell.reason;
+        const ReceiptState receipt = is_out_of_reach ? ReceiptState::failed : cell.receipt;
         const Progress progress =
-            entry != nullptr ? progress_of(cell.receipt, cell.reason, waits, is_called_off) : if_unsent;
+            entry != nullptr ? progress_of(receipt, reason, waits, is_called_off) : if_unsent;
         ++counts[progress];
         units.push_back({{"node", unit},
                          {"name", text_or_null(host_.node().roster().name_at(
                                       unit, entry != nullptr ? entry->index : end_of_log))},
                          {"state", name_of(progress, progress_names)},
-                         {"reason", text_or_null(progress == Progress::failed ? printable(cell.reason) : "")},
+                         {"reason", text_or_null(progress == Progress::failed ? printable(reason) : "")},
                          {"done_by", time_or_null(progress == Progress::done ? cell.heard : std::nullopt)}});
     }
     std::vector<std::string> summary;
@@ -199,10 +239,20 @@ Document RunTable::document(const Run& run, Instant now) {
     Document steps = Document::array();
     Document call_offs = Document::array();
     bool can_call_off = false;
+    bool may_go_on = false;
+    bool is_running = false;
     for (std::size_t place = 0; const Step& step : run.plan.steps) {
-        const Entry* const entry = run.sent.contains(place) ? &run.sent.at(place) : nullptr;
-        steps.push_back(row(step, entry, cells_of(run, place), run.call_offs.contains(place), now));
-        can_call_off = can_call_off || !to_call_off(run, place).empty();
+        const Entry* const entry = run.sent.contains(place) ? &run.sent.lower_bound(place)->second : nullptr;
+        const Cells cells = cells_of(run, place);
+        const std::vector<NodeId> acting = may_act(run, place);
+        const bool has_reachable = !std::ranges::all_of(acting, std::bind_front(&RunTable::is_retired, this));
+        const bool has_only_retired = !acting.empty() && !has_reachable;
+        steps.push_back(row(step, entry, cells,
+                            run.call_offs.contains(place) || (has_only_retired && !run.call_offs.empty()),
+                            now));
+        can_call_off = can_call_off || has_reachable;
+        may_go_on = may_go_on || has_reachable || (entry != nullptr && has_only_retired);
+        is_running = is_running || has_open(cells);
         ++place;
     }
     for (const auto& [place, entry] : run.call_offs) {
@@ -213,10 +263,10 @@ Document RunTable::document(const Run& run, Instant now) {
     const char* state = "failed";
     if (!run.call_offs.empty()) {
         const char* const if_not_all = std::ranges::any_of(run.call_offs, is_awaited) ? "calling off" : state;
-        state = can_call_off ? if_not_all : "called off";
-    } else if (run.sent.size() < run.plan.steps.size()) {
+        state = may_go_on ? if_not_all : "called off";
+    } else if (run.is_half_sent()) {
         state = "half sent";
-    } else if (std::ranges::any_of(run.sent, is_awaited)) {
+    } else if (is_running) {
         state = "running";
     } else if (std::ranges::all_of(steps, [](const Document& step) { return step.at("state") == "done"; })) {
         state = "done";

@@ -19,9 +19,14 @@ public:
     void refresh(const Run& run);
     // Whether a unit may yet report on it.
     [[nodiscard]] bool is_open(const Entry& entry);
-    [[nodiscard]] bool is_early(const Entry& entry, Instant now) const;
+    // Of the time since its stamp. An unknown part counts for nothing, so no start is taken for past too
+    // soon.
+    [[nodiscard]] Duration surely_passed(const Entry& entry, Instant now) const;
+    [[nodiscard]] bool may_be_early(const Entry& entry, Instant now) const;
     // The units that may yet carry the step out, or still sound, and have not confirmed a call-off.
     [[nodiscard]] std::vector<NodeId> to_call_off(const Run& run, std::size_t place);
+    // Those at which no try of the step stands.
+    [[nodiscard]] std::vector<NodeId> overtaken_at(const Run& run, std::size_t place);
 
 private:
     struct Cell {
@@ -33,9 +38,13 @@ private:
     };
     using Cells = std::map<NodeId, Cell>;
 
+    [[nodiscard]] static bool has_open(const Cells& cells);
     // A unit tells a census only its last outcomes, so the earlier ones are kept here.
     [[nodiscard]] Cells& cells_of(const Entry& entry);
     [[nodiscard]] Cells cells_of(const Run& run, std::size_t place);
+    // As to_call_off(), with the retired, which no command reaches.
+    [[nodiscard]] std::vector<NodeId> may_act(const Run& run, std::size_t place);
+    [[nodiscard]] bool is_retired(NodeId unit) const { return host_.node().roster().holder(unit).is_retired; }
     [[nodiscard]] Document row(const Step& step, const Entry* entry, const Cells& cells, bool is_called_off,
                                Instant now) const;
 

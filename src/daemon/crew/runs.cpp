@@ -3,19 +3,27 @@
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
+#include <ranges>
+#include <utility>
 
 #include "core/base/short_text.h"
 #include "daemon/words/instruction.h"
+#include "table/text.h"
 
 namespace emberline {
 namespace {
 
 using nlohmann::json;
 
-constexpr std::size_t runs_kept = 256;
+constexpr std::string_view remark_lead = ": run ";
 
 std::string remark_of(RunId id, std::size_t place) {
-    return fmt::format(": run {} step {}", id, place + 1);
+    return fmt::format("{}{} step {}", remark_lead, id, place + 1);
+}
+
+std::optional<RunId> run_in(std::string_view remark) {
+    remark.remove_prefix(std::min(remark.size(), remark_lead.size()));
+    return parse_number<RunId>(remark.substr(0, remark.find(' ')));
 }
 
 std::optional<Run> read_head(const Entry& entry) {
@@ -49,33 +57,44 @@ std::string step_text(RunId id, std::size_t place, const Step& step) {
                        step.start_s > 0 ? fmt::format(" *={}", step.start_s) : "", remark_of(id, place));
 }
 
-void Runs::add(Entry entry) {
+bool Run::is_half_sent() const {
+    return !std::ranges::all_of(std::views::iota(std::size_t{0}, plan.steps.size()),
+                                [this](std::size_t place) { return sent.contains(place); });
+}
+
+bool Runs::add(Entry entry) {
     if (entry.topic.empty()) {
-        if (std::optional<Run> run = read_head(entry); run && last({run->id}) == nullptr) {
-            runs_.push_front(std::move(*run));
-            runs_.resize(std::min(runs_.size(), runs_kept));
-        }
-        return;
+        std::optional<Run> run = read_head(entry);
+        const bool is_of_former_incident = std::ranges::count(entry.superseded_by, incident_) > 0;
+        return !run || is_of_former_incident || last({run->id}) != nullptr || add_head(std::move(*run));
     }
     const std::string remark = remark_in(std::string{entry.payload.begin(), entry.payload.end()});
-    for (Run& run : runs_) {
-        for (std::size_t place = 0; place < run.plan.steps.size(); ++place) {
-            if (remark != remark_of(run.id, place)) {
-                continue;
-            }
-            if (instruction_of(entry).action == run.plan.steps[place].action) {
-                run.sent.try_emplace(place, std::move(entry));  // a second is superseded by the first
-            } else {
-                run.call_offs.emplace(place, std::move(entry));
-            }
-            return;
+    const auto run = std::ranges::find(runs_, run_in(remark), &Run::id);
+    for (std::size_t place = 0; run != runs_.end() && place < run->plan.steps.size(); ++place) {
+        if (remark == remark_of(run->id, place)) {
+            const bool is_step = instruction_of(entry).action == run->plan.steps[place].action;
+            (is_step ? run->sent : run->call_offs).emplace(place, std::move(entry));
+            break;
         }
     }
+    return true;
+}
+
+// A test pushes out only tests.
+bool Runs::add_head(Run run) {
+    const bool is_test = run.plan.is_test;
+    const auto is_alike = [=](const Run& each) { return each.plan.is_test == is_test; };
+    runs_.push_front(std::move(run));
+    if (std::cmp_less_equal(std::ranges::count_if(runs_, is_alike), is_test ? tests_kept : plans_kept)) {
+        return true;
+    }
+    runs_.erase(std::prev(std::find_if(runs_.rbegin(), runs_.rend(), is_alike).base()));
+    return is_test;
 }
 
 bool RunChoice::fits(const Run& run) const {
-    return id.value_or(run.id) == run.id &&
-           (name ? plain_name(*name) == run.plan.name : id || !run.plan.is_test);
+    return id.value_or(run.id) == run.id && (!name || plain_name(*name) == run.plan.name) &&
+           (!run.plan.is_test || (may_be_test && (id || name)));
 }
 
 const Run* Runs::last(const RunChoice& choice) const {

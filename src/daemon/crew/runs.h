@@ -34,14 +34,18 @@ struct Run {
     RunId id = 0;
     Plan plan;
     Entry head;
-    std::map<std::size_t, Entry> sent;  // by the step's place
+    // By the step's place. Of two tries, the second is superseded wherever the first stands.
+    std::multimap<std::size_t, Entry> sent;
     std::multimap<std::size_t, Entry> call_offs;
+
+    [[nodiscard]] bool is_half_sent() const;
 };
 
 // With neither, any run of a plan.
 struct RunChoice {
     std::optional<RunId> id;
     std::optional<std::string> name;
+    bool may_be_test = true;  // if its id or name is given
 
     [[nodiscard]] bool fits(const Run& run) const;
 };
@@ -52,12 +56,21 @@ struct RunChoice {
 
 class Runs {
 public:
-    // Takes the subject's entries that apply, in order. It passes over any that is none of the above.
-    void add(Entry entry);
+    static constexpr std::size_t tests_kept = 256;
+    static constexpr std::size_t plans_kept = 1024;
+
+    explicit Runs(LogIndex incident_began_at = 0) : incident_(incident_began_at) {}
+
+    // Takes the subject's entries that apply, in order. It passes over any that is none of the above. False
+    // if it has had to forget a plan's run.
+    bool add(Entry entry);
     [[nodiscard]] const Run* last(const RunChoice& choice) const;
     [[nodiscard]] const std::deque<Run>& newest_first() const { return runs_; }
 
 private:
+    bool add_head(Run run);
+
+    LogIndex incident_;
     std::deque<Run> runs_;
 };
 

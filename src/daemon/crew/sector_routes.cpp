@@ -7,9 +7,8 @@
 
 #include "core/base/require.h"
 #include "core/base/short_text.h"
-#include "core/service/command/topics.h"
 #include "daemon/api/documents.h"
-#include "daemon/api/log_routes.h"
+#include "daemon/api/query_options.h"
 #include "daemon/api/target_words.h"
 #include "table/text.h"
 
@@ -53,25 +52,24 @@ SectorRoutes::SectorRoutes(NodeHost& host, const Errands& errands)
     : host_(host),
       errands_(errands),
       reader_(
-          host, {.subject = std::string{sector_subject}}, std::numeric_limits<std::uint64_t>::max(),
+          host, {{.subject = std::string{sector_subject}}},
           [this](LogIndex incident) { sectors_ = Sectors{incident}; },
-          std::bind_front(&Sectors::add, &sectors_)) {}
+          [this](const Entry& entry) {
+              sectors_.add(entry);
+              return true;
+          }) {}
 
-void SectorRoutes::with_sectors(const ExchangePointer& exchange, LogIndex index,
+void SectorRoutes::with_sectors(const ExchangePointer& exchange, LogIndex index, Doubt allowed,
                                 std::function<void(Node&, Instant)> then) {
-    reader_.read(exchange, index, [this, exchange, then = std::move(then)](Node& node, Instant now) {
-        reader_.is_whole() ? then(node, now)
-                           : exchange->reply(error_response(
-                                 HttpStatus::unavailable, "refilling",
-                                 "this console lacks a part of the incident's log, or cannot judge "
-                                 "it, so it cannot tell who holds a sector"));
+    reader_.read(exchange, index, [=, then = std::move(then)](Doubt doubt, Node& node, Instant now) {
+        doubt <= allowed ? then(node, now) : exchange->reply(refusal_for(doubt, "who holds a sector"));
     });
 }
 
 void SectorRoutes::read(const ExchangePointer& exchange,
                         const std::function<void(const Sectors*, Node&, Instant)>& then) {
-    reader_.read(exchange, 0, [=, this](Node& node, Instant now) {
-        then(reader_.is_whole() ? &sectors_ : nullptr, node, now);
+    reader_.read(exchange, 0, [=, this](Doubt doubt, Node& node, Instant now) {
+        then(doubt != Doubt::incomplete ? &sectors_ : nullptr, node, now);
     });
 }
 
@@ -85,17 +83,16 @@ std::string SectorRoutes::line_of(const std::string& name) const {
                     {"summary", printable(sector.in_words(host_.node().roster().directory()))}});
 }
 
-HttpResponse SectorRoutes::refusal(const std::string& name, std::string_view why) const {
+HttpResponse SectorRoutes::refusal(const std::string& name, std::string_view why,
+                                   std::string_view advice) const {
     const std::string words = sectors_.find(name).in_words(host_.node().roster().directory());
     return error_response(HttpStatus::conflict, "held",
-                          printable(fmt::format("{}: {} {}", why, name, words)));
+                          printable(fmt::format("{}: {} {}{}", why, name, words, advice)));
 }
 
 void SectorRoutes::list(const HttpRequest& request, const ExchangePointer& exchange) {
-    if (auto early = refusal_until_caught_up(host_.node(), QueryOptions{request, {"stale"}})) {
-        return exchange->reply(std::move(*early));
-    }
-    with_sectors(exchange, 0, [this, exchange](Node&, Instant) {
+    const Doubt allowed = QueryOptions{request, {"stale"}}.flag("stale") ? Doubt::behind : Doubt::none;
+    with_sectors(exchange, 0, allowed, [this, exchange](Node&, Instant) {
         std::string lines;
         for (const std::string& name : sectors_.all() | std::views::keys) {
             lines += line_of(name);
@@ -108,16 +105,18 @@ void SectorRoutes::change(const HttpRequest& request, const ExchangePointer& exc
     const QueryOptions options{request,
                                {"step", "sector", "to", "reason", "after", "given", "giver", "timeout_s"}};
     const std::optional<LogIndex> shown = options.whole_number("after", 0);
-    if (auto early = refusal_until_caught_up(host_.node(), options)) {
-        return exchange->reply(std::move(*early));
-    }
-    with_sectors(exchange, 0, [=, this, asked = read_step(options, host_)](Node&, Instant) {
+    with_sectors(exchange, 0, Doubt::none, [=, this, asked = read_step(options, host_)](Node&, Instant) {
         const Sector sector = sectors_.find(asked.sector);
         SectorStep step = asked;
         step.after = reader_.through();
-        step.other =
-            step.verb == SectorVerb::seize && sector.holder != host_.config().id ? sector.holder : step.other;
-        if (shown.value_or(sector.index) != sector.index) {
+        const bool is_seizure = step.verb == SectorVerb::seize;
+        const bool is_own = sector.holder == host_.config().id;
+        step.other = is_seizure && !is_own ? sector.holder : step.other;
+        if (is_seizure && !sector.may_be_seized(host_.config().id, shown)) {
+            exchange->reply(
+                refusal(step.sector, "it has changed hands, and its new holder may be flying",
+                        fmt::format(". If that drone is down too, seize it with --after {}", sector.index)));
+        } else if (!is_seizure && shown.value_or(sector.index) != sector.index) {
             exchange->reply(refusal(step.sector, "it has changed since it was shown"));
         } else if (!sector.allows(step, host_.config().id)) {
             exchange->reply(refusal(step.sector, "this console cannot do that"));
@@ -130,9 +129,7 @@ void SectorRoutes::change(const HttpRequest& request, const ExchangePointer& exc
 // It is also a message to the other console, whose crew must hear of it.
 void SectorRoutes::send(const HttpRequest& request, const ExchangePointer& exchange, const SectorStep& step) {
     Errand errand{step.text(), {{"subject", std::string{sector_subject}}}, true};
-    if (const RosterLog& roster = host_.node().roster();
-        roster.lists(step.other) &&
-        member_owes_report(roster.directory().label_of(step.other).kind, message_topic)) {
+    if (host_.node().consoles().contains(step.other)) {
         errand.options.insert({{"targets", std::to_string(fmt::underlying(step.other))},
                                {"topic", std::string{message_topic}}});
     }
@@ -142,7 +139,7 @@ void SectorRoutes::send(const HttpRequest& request, const ExchangePointer& excha
             return exchange->reply(end.refusal.value_or(
                 error_response(HttpStatus::timed_out, "timed_out", "this console's log lacks the step yet")));
         }
-        with_sectors(exchange, end.index, [=, this](Node& node, Instant now) {
+        with_sectors(exchange, end.index, Doubt::behind, [=, this](Node& node, Instant now) {
             if (offer > 0) {
                 node.report_outcome(now, offer, Outcome::done);  // its crew has seen it
             }

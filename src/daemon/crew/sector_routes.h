@@ -18,12 +18,13 @@ public:
               const std::function<void(const Sectors*, Node&, Instant)>& then);
 
 private:
-    // Once the log has `index`. Refuses the request unless this console has every step up to there.
-    void with_sectors(const ExchangePointer& exchange, LogIndex index,
+    // Once the log has `index`. Refuses the request if the reading is in more doubt than is allowed.
+    void with_sectors(const ExchangePointer& exchange, LogIndex index, Doubt allowed,
                       std::function<void(Node&, Instant)> then);
     void send(const HttpRequest& request, const ExchangePointer& exchange, const SectorStep& step);
     [[nodiscard]] std::string line_of(const std::string& name) const;
-    [[nodiscard]] HttpResponse refusal(const std::string& name, std::string_view why) const;
+    [[nodiscard]] HttpResponse refusal(const std::string& name, std::string_view why,
+                                       std::string_view advice = {}) const;
 
     NodeHost& host_;
     const Errands& errands_;

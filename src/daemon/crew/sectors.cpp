@@ -47,6 +47,10 @@ bool Sector::allows(const SectorStep& step, NodeId console) const {
     }
 }
 
+bool Sector::may_be_seized(NodeId console, std::optional<LogIndex> shown) const {
+    return holder == console || holder == no_node || (shown ? shown == index : tenures == 1);
+}
+
 bool Sector::is_as_asked(const SectorStep& step, NodeId console) const {
     if (step.verb == SectorVerb::offer) {
         return offered_to == step.other || holder == step.other;
@@ -77,7 +81,8 @@ void Sectors::add(const Entry& entry) {
     if (holder != sector.holder) {
         sector = {.holder = holder,
                   .seized_from = step->verb == SectorVerb::seize ? sector.holder : no_node,
-                  .reason = step->reason};
+                  .reason = step->reason,
+                  .tenures = sector.tenures + (holder == no_node ? 0 : 1)};
     }
     sector.offered_to = step->verb == SectorVerb::offer ? step->other : no_node;
     sector.index = entry.index;

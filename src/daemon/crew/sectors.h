@@ -37,9 +37,12 @@ struct Sector {
     NodeId seized_from{};  // by its holder
     std::string reason;    // for that
     LogIndex index = 0;    // of its last step that counted
+    unsigned tenures = 0;  // times that it has got a holder in this incident
 
     // Its console may repeat any step, since that ends whatever it still has on the way.
     [[nodiscard]] bool allows(const SectorStep& step, NodeId console) const;
+    // A crew seizes from the holder that it saw, at the step `shown`. With none it can only mean the first.
+    [[nodiscard]] bool may_be_seized(NodeId console, std::optional<LogIndex> shown) const;
     [[nodiscard]] bool is_as_asked(const SectorStep& step, NodeId console) const;
     // As "is held by truck-1, and offered to truck-2".
     [[nodiscard]] std::string in_words(const Directory& names) const;

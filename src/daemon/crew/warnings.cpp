@@ -32,22 +32,30 @@ Warnings::Warnings(NodeHost& host, SectorRoutes& sectors)
     : host_(host),
       sectors_(sectors),
       reader_(
-          host, {.unit = host.config().id}, entries_max, [this](LogIndex) { messages_.clear(); },
-          std::bind_front(&Warnings::add, this)) {}
+          host, {{.unit = host.config().id}, std::string{message_topic}, entries_max},
+          [this](LogIndex) { messages_.clear(); }, std::bind_front(&Warnings::add, this)) {}
 
 // Only a new incident supersedes a message.
-void Warnings::add(Entry entry) {
-    if (entry.topic == message_topic && !is_superseded_at(entry, host_.config().id)) {
+bool Warnings::add(Entry entry) {
+    if (!is_superseded_at(entry, host_.config().id)) {
         messages_.push_front(std::move(entry));
-        messages_.resize(std::min(messages_.size(), messages_kept));
     }
+    if (messages_.size() <= messages_kept) {
+        return true;
+    }
+    const bool was_seen = host_.node().reported_outcome(messages_.back().index).has_value();
+    messages_.pop_back();
+    return was_seen;
 }
 
 void Warnings::list(const HttpRequest& request, const ExchangePointer& exchange) {
-    const QueryOptions none{request, {}};
-    reader_.read(exchange, 0, [this, exchange](Node& node, Instant now) {
-        const auto answer = [this, exchange](const Sectors* sectors, Node& then, Instant at) {
-            exchange->reply({.content_type = json_lines_type, .body = lines(sectors, then, at)});
+    const bool is_stale = QueryOptions{request, {"stale"}}.flag("stale");
+    reader_.read(exchange, 0, [=, this](Doubt doubt, Node& node, Instant now) {
+        const auto answer = [=, this](const Sectors* sectors, Node& then, Instant at) {
+            std::string body = lines(sectors, doubt, then, at);
+            exchange->reply(body.empty() && doubt != Doubt::none && !is_stale
+                                ? refusal_for(doubt, "whether a warning waits")
+                                : HttpResponse{.content_type = json_lines_type, .body = std::move(body)});
         };
         const auto is_unseen_step = [&](const Entry& entry) {
             return entry.subject == sector_subject && !node.reported_outcome(entry.index);
@@ -58,7 +66,7 @@ void Warnings::list(const HttpRequest& request, const ExchangePointer& exchange)
 }
 
 // A step that counted for nothing warns of nothing. The urgent come first, since the banner has room for one.
-std::string Warnings::lines(const Sectors* sectors, Node& node, Instant now) const {
+std::string Warnings::lines(const Sectors* sectors, Doubt doubt, Node& node, Instant now) const {
     std::string urgent;
     std::string routine;
     for (const Entry& entry : messages_) {
@@ -69,7 +77,8 @@ std::string Warnings::lines(const Sectors* sectors, Node& node, Instant now) con
                          {"console", entry.console},
                          {"from", printable(node.roster().directory().name_of(entry.console))},
                          {"text", words_of(entry)},
-                         {"age_min_s", seconds_or_null(host_.freshness(now, entry).age_min)}});
+                         {"age_min_s", seconds_or_null(host_.freshness(now, entry).age_min)},
+                         {"whole", doubt == Doubt::none}});
         }
     }
     return urgent + routine;

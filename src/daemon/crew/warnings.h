@@ -14,8 +14,8 @@ public:
     void list(const HttpRequest& request, const ExchangePointer& exchange);
 
 private:
-    void add(Entry entry);
-    [[nodiscard]] std::string lines(const Sectors* sectors, Node& node, Instant now) const;
+    bool add(Entry entry);
+    [[nodiscard]] std::string lines(const Sectors* sectors, Doubt doubt, Node& node, Instant now) const;
 
     NodeHost& host_;
     SectorRoutes& sectors_;

@@ -18,13 +18,18 @@ let problem = "";
 let redraw = null;
 const busy = new Set();
 const unfolded = new Set();
+let touched = new Set(); // the runs of the last job, whose ends the crew waits to see
+
+const newestFirst = (one, other) => other.index - one.index;
 
 export async function refreshRuns() {
   if (performance.now() - plansAt > PLANS_POLL_MS) {
     plansAt = performance.now();
     [plans, fileFault] = await call("v1/plans").then((lines) => [lines, ""], (error) => [[], `No plan can be read: ${error.message}`]);
   }
-  runs = await call("v1/runs?stale");
+  const newest = await call("v1/runs?stale");
+  const older = await Promise.all([...touched].filter((id) => !newest.some((run) => run.id === id)).map((id) => call(`v1/runs?stale&id=${id}`)));
+  runs = [...newest, ...older.flat()].sort(newestFirst);
 }
 
 const stepWords = ({ topic, action, to, start_s: start }) =>
@@ -50,7 +55,7 @@ function runCard(run, mayAct) {
   const steps = [...run.steps, ...run.call_offs];
   return element("div", "run",
     element("h2", "", element("bdi", "text", run.name), badge(run.state)),
-    element("p", "facts", ...factsOf([`from ${nameOf(run.console)}`, timeOfDay(run.time)])),
+    element("p", "facts", ...factsOf([`from ${nameOf(run.console)}`, timeOfDay(run.time), !run.whole && "this console may lack other runs"])),
     element("div", "buttons", mayAct && run.can_call_off ? control("Call off", run.id, "") : "",
       mayAct && run.state === "half sent" ? control("Finish", run.id) : "",
       steps.some(({ units }) => units.length > UNITS_SHOWN) ? button("quiet", run.id, "fold", unfolded.has(run.id) ? "Fewer units" : "All units") : ""),
@@ -58,7 +63,7 @@ function runCard(run, mayAct) {
 }
 
 export function showRuns(status) {
-  const shown = runs.filter((run, place) => place === 0 || run.state === "half sent"
+  const shown = runs.filter((run, place) => place === 0 || run.state === "half sent" || touched.has(run.id)
     || (run.can_call_off && (run.state !== "done" || runs.findIndex(({ name }) => name === run.name) === place)));
   const buttons = status.read_only ? [] : plans.map(({ name }) => Object.assign(control("Run", name, ""), { textContent: name }));
   byId("plans").hidden = buttons.length + shown.length === 0 && !fileFault && !problem;
@@ -73,7 +78,9 @@ async function post(pressed, path, options) {
   redraw();
   try {
     const run = await askForJob(path, options);
-    runs = [run, ...runs.filter(({ id }) => id !== run.id)].sort((one, other) => other.index - one.index);
+    const answered = [run, ...run.earlier_runs || []];
+    touched = new Set(answered.map(({ id }) => id));
+    runs = [...answered, ...runs.filter(({ id }) => !touched.has(id))].sort(newestFirst);
   } catch (error) {
     problem = error.message;
   }

@@ -10,7 +10,7 @@ let warnings = []; // the urgent first, and then the newest
 let audio = null; // a browser allows none before the first tap
 
 export async function refreshWarnings() {
-  warnings = await call("v1/warnings");
+  warnings = await call("v1/warnings?stale");
 }
 
 export const warningHeadline = () => warnings.length > 0 && ["bad", ...factsOf([warnings[0].text, warnings[0].from, warnings.length > 1 && `and ${warnings.length - 1} more`])];

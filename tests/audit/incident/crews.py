@@ -195,7 +195,8 @@ class Crews:
             if sector == SEIZED and chance.random() < 0.1:
                 step = "seize"
             reason = "lost" if step == "seize" else None
-            if await self.step(console, sector, step, chance.choice([1, 15]), reason=reason):
+            after = rows[0].get("index") if rows and step == "seize" else None
+            if await self.step(console, sector, step, chance.choice([1, 15]), reason=reason, after=after):
                 flight = field.note("flight", node=console, sector=sector, step=step)
                 await field.sleep(chance.uniform(1, 6))
                 flight["landed_real"] = time.time()
