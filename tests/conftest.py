@@ -49,6 +49,15 @@ def tmp_path(tmp_path, request):
     return tmp_path
 
 
+@pytest.fixture(autouse=True)
+def patient_medium(request, monkeypatch):
+    """A medium gives up only a node that the test has stopped or killed, and not one that the host holds up."""
+    if request.node.get_closest_marker("hasty_medium"):
+        monkeypatch.delenv("EMBERLINE_PATIENT_MEDIUM", raising=False)
+    else:
+        monkeypatch.setenv("EMBERLINE_PATIENT_MEDIUM", "1")
+
+
 @pytest.fixture(scope="session")
 def repository():
     return REPOSITORY

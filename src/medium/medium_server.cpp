@@ -11,6 +11,7 @@
 #include "core/base/require.h"
 #include "medium/outbox.h"
 #include "medium/pace.h"
+#include "medium/process_state.h"
 #include "medium/switchboard.h"
 #include "medium/time_file.h"
 #include "modem/endpoint.h"
@@ -152,6 +153,9 @@ private:
     }
 
     [[nodiscard]] double speed_max() const override { return options_.speed; }
+    [[nodiscard]] bool is_only_held_up(ProcessId process) const override {
+        return options_.patient && is_running_here(process);
+    }
     TimeCount count_through(TrueTime now) override {
         return time_file_->note(pace_ ? now - pace_->start() : Duration{});
     }

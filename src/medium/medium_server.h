@@ -20,6 +20,8 @@ struct MediumOptions {
     bool frames = false;      // the trace also says who received each frame
     std::size_t runners = 0;  // time starts once this many have joined
     double speed = 1;         // the most mesh seconds to a second on the wall
+    // Time waits for a silent peer until its process, which must be on this machine, is stopped or gone.
+    bool patient = false;
 };
 
 struct MediumProgress {

@@ -83,6 +83,7 @@ bool Switchboard::try_join(Line& line, const PeerMessage& message) {
     line = Line{.ticket = fresh_number(),
                 .session = message.session,
                 .awake_in = message.join->awake_in,
+                .process = message.join->process,
                 .new_process = true};
     witnessed_ = std::max(witnessed_, message.join->last_turn);
     return true;
@@ -123,7 +124,8 @@ void Switchboard::look_after_peers() {
     }
     for (Party party = 0; party < lines_.size(); ++party) {
         Line& line = lines_[party];
-        if (lockstep_.is_present(party) && wall_ > std::max(line.heard + peer_patience, patient_until_)) {
+        if (lockstep_.is_present(party) && wall_ > std::max(line.heard + peer_patience, patient_until_) &&
+            !host_.is_only_held_up(line.process)) {
             line.lost = true;
             lockstep_.lose(party);
         } else if (lockstep_.owes_answer(party) && wall_ >= line.repeat_at) {

@@ -16,6 +16,8 @@ public:
     [[nodiscard]] virtual double speed_max() const { return 1; }
     // Call it for each time that a peer is to learn of.
     virtual TimeCount count_through(TrueTime /*now*/) { return {}; }
+    // Whether to wait on for a peer that has been silent for too long.
+    [[nodiscard]] virtual bool is_only_held_up(ProcessId /*process*/) const { return false; }
     virtual void send(const UdpEndpoint& to, ByteView message) = 0;
     virtual void record(const trace::Row& row) = 0;
 };
@@ -47,8 +49,9 @@ private:
         JoinTicket ticket = 0;
         std::optional<SessionId> session;
         std::optional<Era> awake_in;  // as it said when it joined
-        bool new_process = false;     // the lockstep has not met this session yet
-        bool lost = false;            // given up for its silence, and not heard since
+        ProcessId process = 0;
+        bool new_process = false;  // the lockstep has not met this session yet
+        bool lost = false;         // given up for its silence, and not heard since
         UdpEndpoint address;
         std::uint64_t count = 0;
         WallTime heard;

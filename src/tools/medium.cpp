@@ -1,3 +1,4 @@
+#include <cstdlib>
 #include <nlohmann/json.hpp>
 
 #include "airlink/link/messages.h"
@@ -69,6 +70,10 @@ void add_medium_command(Command program) {
         .between(0, cluster_nodes_max);
     command.option("--speed", medium.speed, "The most mesh seconds to a real second")
         .between(speed_min, speed_max);
+    // For tests: it keeps a busy host from adding faults of its own. It is off elsewhere, since a node that
+    // is cut off from the medium, or hangs, would stop everyone's time. See journal/steady-tests.md.
+    // NOLINTNEXTLINE(concurrency-mt-unsafe): nothing sets it
+    medium.patient = std::getenv("EMBERLINE_PATIENT_MEDIUM") != nullptr;
     command.on_run([&options](Output& output) { return run(options, output); });
 }
 

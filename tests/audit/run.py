@@ -12,6 +12,7 @@ from .encores import set_missing_scenes
 from .faults import Saboteur
 from .mistakes import make_mistakes
 from .part import Part
+from .patience import Patience, time_run_s
 from .plan import Offer, Settings
 from .processes import ANY_PORT, LOOPBACK, Node, Process
 from .quartermaster import Quartermaster, install
@@ -94,7 +95,10 @@ class Run:
         self._boot()
         story = self._part.spawn(self._story)
         lead_s = max((self._placement.start_at or 0) - time.time(), 0)
-        story.join(lead_s + self._part.settings.seconds + self._placement.patience_s)
+        story.join(lead_s + self._part.settings.seconds)
+        patience = Patience(self._placement.patience_s, lambda: time_run_s(self._placement.field))
+        while story.is_alive() and not patience.is_over():
+            story.join(1)
         if story.is_alive():
             self._part.recorder.write("stuck", stage=self._stage)
         threads = [self._part.spawn(readers.read_orders, self._part, console) for console in self._consoles]

@@ -52,6 +52,7 @@ def stranded_console(make_mesh):
     """A console whose mesh is switched off, so that its commands stay queued."""
     console = make_mesh(consoles=1, relays=4).consoles[0]
     console.start()
+    console.await_radio()
     return console
 
 

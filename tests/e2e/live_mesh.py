@@ -11,6 +11,8 @@ import time
 import urllib.parse
 from dataclasses import dataclass
 
+from patience import Patience, time_run_s
+
 # Only so that a hang ends with a message.
 PATIENCE_S = 180
 # Mesh time may run this much faster than the wall's, and runs slower on a busy host.
@@ -18,13 +20,14 @@ SPEED = 5
 # Below those that the kernel hands out, since a server on all addresses could be given one of those.
 CHOSEN_PORTS = iter(range(21000, 32768))
 port_claims: list[socket.socket] = []  # against other processes, while this one runs
+open_meshes: list["LiveMesh"] = []
 
 
 def eventually(probe):
     """Waits until `probe` gives something true, and returns it."""
-    deadline = time.monotonic() + PATIENCE_S
+    patience = Patience(PATIENCE_S, lambda: sum(mesh.time_run_s() for mesh in list(open_meshes)))
     while not (result := probe()):
-        assert time.monotonic() < deadline, "it never happened"
+        assert not patience.is_over(), "it never happened"
         time.sleep(0.05)
     return result
 
@@ -136,6 +139,10 @@ class LiveNode:
         """Follows its inbox until it stops, as a gate's program does, so that the unit is ready."""
         self.mesh.followers.append(self.open("GET", "/v1/inbox", follow="true"))
 
+    def await_radio(self):
+        """A new medium starts time after most of a second. Until then, a node dates by the machine's clock."""
+        eventually(lambda: "radio does not answer" not in self.status()["summary"])
+
     def is_seated(self):
         """False of a voter that has restarted or missed the founding, until a view names this boot."""
         status = self.status()
@@ -188,6 +195,15 @@ class LiveMesh:
         self.consoles, self.relays = self.nodes[:consoles], self.nodes[consoles:]
         self.medium_address = "127.0.0.1:0"
         self.medium = None
+        open_meshes.append(self)
+
+    def time_run_s(self):
+        return time_run_s(self.folder)
+
+    def outlast(self, seconds):
+        """By the medium's time, which stands for a while when a node is stopped, and is slow on a busy machine."""
+        end = self.time_run_s() + seconds
+        eventually(lambda: self.time_run_s() > end)
 
     def spawn(self, *arguments, program=None):
         process = subprocess.Popen([program or self.program, *map(str, arguments)], cwd=self.folder, text=True,
@@ -234,11 +250,16 @@ class LiveMesh:
 
     def close(self):
         """Ends every process, and fails if one had died of a fault of its own."""
+        running = [process for process in self.processes if process.returncode is None]
+        ended = [process for process in running if process.poll()]
         crashed = [process.args for process in self.processes
-                   if process.poll() in (5, -signal.SIGABRT, -signal.SIGSEGV)]
+                   if process.returncode in (5, -signal.SIGABRT, -signal.SIGSEGV)]
         for process in self.processes:
             process.kill()
-            process.communicate()
+            output, _ = process.communicate()
+            if process in ended:  # with --json, its last words are in its output
+                print(f"{' '.join(map(str, process.args))} had ended with {process.returncode}: {output}")
+        open_meshes[:] = [mesh for mesh in open_meshes if mesh is not self]
         for follower in self.followers:
             follower.close()
         assert not crashed

@@ -95,7 +95,7 @@ def test_a_command_submitted_as_a_freeze_ends_gets_its_whole_expiry(stranded_con
     mesh.medium.kill()
     mesh.medium.wait()
     mesh.start_medium(speed=speed)
-    eventually(lambda: "radio does not answer" not in console.status()["summary"])
+    console.await_radio()
     console.process.send_signal(signal.SIGSTOP)
     time.sleep(2 * expiry_s)
     mesh.medium.send_signal(signal.SIGSTOP)  # so that the command is sure to come before the clock's jump

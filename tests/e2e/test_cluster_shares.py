@@ -173,6 +173,7 @@ def relay_badly(front, medium, stop):
                 outlet.sendto(sent, address)
 
 
+@pytest.mark.hasty_medium
 def test_lost_and_replayed_datagrams_pause_nobody_and_spoil_no_send(start, tmp_path):
     run = Shares(start, tmp_path, speed=50)
     host, port = run.address.split(":")

@@ -1,18 +1,11 @@
 """A node that has slept through a change of medium is told how long it was away, or does not go on."""
 
 import signal
-import struct
 import time
 
 from live_mesh import PATIENCE_S, SPEED, LiveMesh, LiveNode, eventually
 
 FROZEN_S = 10
-
-
-def time_run_s(mesh: LiveMesh) -> float:
-    """By all of its media."""
-    _, _, microseconds = struct.unpack("=QQq", (mesh.folder / "medium.key.time").read_bytes())
-    return float(microseconds / 1e6)
 
 
 def test_a_node_calls_no_live_command_expired(mesh: LiveMesh) -> None:
@@ -54,7 +47,7 @@ def test_a_node_stops_if_nobody_knows_how_long_the_last_medium_ran(lone_console:
     mesh.medium.wait()
     (mesh.folder / "medium.key.time").write_bytes(b"lost")
     mesh.start_medium()
-    eventually(lambda: (mesh.folder / "medium.key.time").stat().st_size > 4 and time_run_s(mesh) > 0)
+    eventually(lambda: (mesh.folder / "medium.key.time").stat().st_size > 4 and mesh.time_run_s() > 0)
     lone_console.process.send_signal(signal.SIGCONT)
     assert lone_console.process.wait(PATIENCE_S) == 2
     assert "start the node again" in lone_console.process.stdout.read()

@@ -7,7 +7,6 @@ import time
 from pathlib import Path
 
 from live_mesh import SPEED, eventually
-from test_slower_medium import time_run_s
 
 SLEEP_MESH_S = 20
 
@@ -55,9 +54,9 @@ def test_a_node_that_slept_through_the_start_of_a_new_medium_counts_its_sleep(lo
     lone_console.process.send_signal(signal.SIGSTOP)
     mesh.medium.kill()
     mesh.medium.wait()
-    began_s = time_run_s(mesh)
+    began_s = mesh.time_run_s()
     mesh.start_medium()
-    eventually(lambda: time_run_s(mesh) > began_s + sleep_s * SPEED)  # it begins with no node to tell it the time
+    eventually(lambda: mesh.time_run_s() > began_s + sleep_s * SPEED)  # it begins with no node to tell it the time
     lone_console.process.send_signal(signal.SIGCONT)
     age_s = eventually(lambda: lone_console.log(1, start=before["index"])[0]["age_s"])
     assert age_s >= sleep_s * SPEED

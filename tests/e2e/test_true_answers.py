@@ -8,6 +8,7 @@ import subprocess
 import time
 import urllib.parse
 
+import pytest
 from live_mesh import PATIENCE_S, LiveNode, eventually
 
 
@@ -32,8 +33,14 @@ def superseded_at(console: LiveNode, *connections: http.client.HTTPConnection) -
     return [console.command(each)["superseded_at"] for each in sent]
 
 
-def test_requests_that_reach_a_frozen_console_keep_their_time_and_their_order(stranded_console: LiveNode) -> None:
-    console = stranded_console
+@pytest.mark.parametrize("has_radio", [False, True])
+def test_requests_that_reach_a_frozen_console_keep_their_time_and_their_order(make_mesh, has_radio: bool) -> None:
+    mesh = make_mesh(consoles=1, relays=4)
+    [console] = mesh.consoles
+    mesh.medium.send_signal(signal.SIGCONT if has_radio else signal.SIGSTOP)
+    console.start()
+    if has_radio:
+        console.await_radio()
     kept = connect(console)  # it is read before the connections that have yet to be accepted
     console.status()
     console.process.send_signal(signal.SIGSTOP)
@@ -43,8 +50,11 @@ def test_requests_that_reach_a_frozen_console_keep_their_time_and_their_order(st
     time.sleep(0.1)
     post(kept, console, "close", targets=3, expiry_s="never", urgent="true", wait="queued")
     time.sleep(1)
+    if has_radio:
+        mesh.outlast(1.1)
     console.process.send_signal(signal.SIGCONT)
     assert json.load(brief.getresponse())["state"] == "expired"
+    mesh.medium.send_signal(signal.SIGCONT)
     assert superseded_at(console, routine, kept) == [[3], []]
 
 

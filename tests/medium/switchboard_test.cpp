@@ -24,6 +24,8 @@ protected:
         }
     }
 
+    [[nodiscard]] bool is_only_held_up(ProcessId process) const override { return process == held_up_; }
+
     void say(PeerMessage& message) {
         ++message.count;
         board_.on_message({}, message);
@@ -31,7 +33,7 @@ protected:
     // Returns the message that was admitted.
     PeerMessage join(PeerId peer, SessionId session, std::optional<TrueTime> last_turn = {},
                      std::optional<Era> awake_in = {}) {
-        PeerMessage message{.peer = peer, .session = session, .join = Join{0, last_turn, awake_in}};
+        PeerMessage message{.peer = peer, .session = session, .join = Join{0, last_turn, awake_in, peer}};
         say(message);
         message.join->ticket = std::get<Challenge>(sent_.back()).ticket;
         say(message);
@@ -62,6 +64,7 @@ protected:
 
     Scenario scenario_ = line_of(3);
     WallTime wall_;
+    std::optional<ProcessId> held_up_;  // a peer's process has its id
     std::vector<MediumMessage> sent_;
     std::map<NodeId, TrueTime> found_;
     Switchboard board_;
@@ -78,6 +81,20 @@ TEST_F(Switchboards, AnUnansweredTurnIsRepeatedAndTimeWaitsForAsLongAsTheNodeLiv
     node.answered = 1;
     pass(1s, {&node});
     EXPECT_GT(lockstep_.now(), 900ms);
+}
+
+TEST_F(Switchboards, TimeWaitsForASilentNodeWhileItsProcessIsOnlyHeldUp) {
+    held_up_ = 1;
+    join(1, 11);
+    join(2, 22);
+    pass(10s, {});
+    EXPECT_EQ(lockstep_.now(), radio_turnaround);
+    EXPECT_EQ(lockstep_.totals().nodes_present, 1);
+
+    held_up_.reset();
+    pass(1s, {});
+    EXPECT_GT(lockstep_.now(), 900ms);
+    EXPECT_EQ(lockstep_.totals().nodes_present, 0);
 }
 
 TEST_F(Switchboards, SilentNodesAreGivenUpTogetherAndTakenBackWhenTheySpeak) {

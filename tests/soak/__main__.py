@@ -14,7 +14,8 @@ import time
 from . import check
 from .field import CLOCK, NET_ERRORS, Field, Inconclusive, ModemField, fault, now, receive, send, until
 
-LOAD_S, RUN_S = 115, 222
+LOAD_S = 115
+SETTLE_S = 120  # Of mesh time, for the healed field to be whole, and then again for it to settle.
 FAULTS = {"kill": 5, "stop": 1, "pause": 4, "wipe": 2, "restore": 2, "full": 1.5, "blackout": 1.2, "medium": 0.7,
           "dark": 0.5, "shift": 1, "staggered": 0.8}
 MODEM_FAULTS = {"medium": 0, "dark": 0, "partition": 3, "jam": 1, "mute": 1, "unplug": 1.5}
@@ -402,7 +403,7 @@ class Run:
             self.sleep(seconds)
             self.on(first)
         elif kind == "cards":
-            until(field.is_whole, 20)
+            field.until(field.is_whole, 20)
             copies = {relay: field.backup(relay) for relay in field.relays}
             time.sleep(rng.choice([0.5, 2, 4]))
             self.off(nodes)
@@ -410,7 +411,7 @@ class Run:
                 field.change_disk(relay, copy)
                 self.note("disk", node=relay, disk=field.disks[relay], old=True)
             self.on(nodes)
-            until(field.is_whole, 45)
+            field.until(field.is_whole, 45)
         elif kind == "pause":
             self.freeze(nodes, lambda: self.sleep(seconds))
         elif kind == "full":
@@ -487,7 +488,7 @@ class Run:
         field = self.field
         if not self.kiss:
             field.boot(CLOCK)
-            until(lambda: field.true_time() is not None, 15)
+            field.until(lambda: field.true_time() is not None, 15)
         for node in field.ids:
             self.note("on", node=node, boot=1, disk=0, t=self.began)
         self.mesh = field.status(1)["mesh"]
@@ -508,8 +509,7 @@ class Run:
         if field.faults:
             field.set_air("")
         self.note("healed")
-        left = lambda: self.began + RUN_S - now()  # noqa: E731
-        until(field.is_whole, left() - 30)
+        field.until(field.is_whole, SETTLE_S)
         rng = self.random("last")
         for console in field.consoles:
             self.start(
@@ -519,16 +519,16 @@ class Run:
                 )
             )
         time.sleep(10)
-        until(lambda: self.is_settled(True) or time.sleep(1), left() - 3)
+        field.until(lambda: self.is_settled(True) or time.sleep(1), SETTLE_S)
         self.note("end", settled=self.is_settled(False))
         for node in field.ids:
             at, final = field.at.get(node), {"final": True}
-            self.call("status", at, "GET", "/v1/status", timeout=2, more=final)
+            self.call("status", at, "GET", "/v1/status", timeout=50, more=final)
             if node in field.consoles:
-                self.call("list", at, "GET", "/v1/commands", timeout=3, more=final, limit=5000)
-                self.call("open", at, "GET", "/v1/commands", timeout=3, more=final, limit=5000, open="true")
+                self.call("list", at, "GET", "/v1/commands", timeout=50, more=final, limit=5000)
+                self.call("open", at, "GET", "/v1/commands", timeout=50, more=final, limit=5000, open="true")
             self.call(
-                "read", at, "GET", "/v1/log", timeout=3, more=final, **{"from": 1},
+                "read", at, "GET", "/v1/log", timeout=50, more=final, **{"from": 1},
                 **{"record": "true"} if node in field.consoles else {}
             )
         time.sleep(0.5)

@@ -358,9 +358,9 @@ class Judge:
                 spans.append((event["t"], self.mended(event)))
         return [(since, until + RECONNECT_S) for since, until in spans]
 
-    def clocks_joined(self, cut):
-        """After a power cut each boot has a clock of its own, and any may make the others step. That is over once all
-        nodes have dated one new entry. If they never do in a long calm, only the cut itself counts."""
+    def power_cut(self, cut):
+        """When the power went, when it came back, and when the boots' own clocks had joined. That is once all nodes
+        have dated one new entry. If they never do in a long calm, only the cut itself counts."""
         on = next((e["t"] for e in self.of["on"] if e["t"] > cut["t"]), INF)
         dated = group(((e, d) for e, d in self.readings if d["age_max_s"] is not None), lambda p: p[1]["index"])
         firsts = [
@@ -370,7 +370,8 @@ class Judge:
         ]
         calm = self.at_least(self.of["healed"][0]["t"], self.end) / self.slow
         never = on if self.of["end"][0]["settled"] and calm > JOINING_S else INF
-        return min((max(times) for times in firsts if len(times) == len(self.field["ids"])), default=never)
+        joined = min((max(times) for times in firsts if len(times) == len(self.field["ids"])), default=never)
+        return cut["t"], on, joined
 
     def made_after(self, event, index):
         """A follower may read a line long after it was written, but the node had the entry by then."""
@@ -401,7 +402,7 @@ class Judge:
         }
         clockless = {node: self.radio_outages(node) + self.unheard_boots(node) for node in self.field["ids"]}
         caught_up, in_step, facts = defaultdict(lambda: INF), defaultdict(lambda: INF), {}
-        power_cuts = [(e["t"], self.clocks_joined(e)) for e in self.of["fault"] if e["what"] in WHOLE_FIELD]
+        power_cuts = [self.power_cut(e) for e in self.of["fault"] if e["what"] in WHOLE_FIELD]
         for event, status in self.statuses:
             if status["caught_up"] and status["mesh_time"] is not None:
                 in_step[event["node"], event["boot"]] = min(in_step[event["node"], event["boot"]], event["t"])
@@ -455,10 +456,12 @@ class Judge:
                 since = self.made_after(event, entry["index"])
                 cause = (since < in_step[event["node"], event["boot"]] or
                          any(a < event["t"] and since < b for a, b in clockless[event["node"]]) or
-                         any(began < joined and off < event["t"] for off, joined in power_cuts))
+                         any(began < on and off < event["t"] for off, on, _ in power_cuts))
+                follows_cut = any(began < joined and off < event["t"] for off, _, joined in power_cuts)
                 self.expect(entry["expiry"] != "expired", "expired_too_soon", event, words)
                 is_fair = entry["expiry"] != "unknown" or (cause and age is None)
-                self.expect(is_fair, "unknown_without_cause", event, words)
+                rule = "unknown_after_power_cut" if follows_cut and age is None else "unknown_without_cause"
+                self.expect(is_fair, rule, event, words)
             most = self.at_most(began, event["t"])
             if most < life:
                 self.expect(entry["expiry"] != "expired", "expired_too_soon", event, words)
@@ -479,7 +482,9 @@ class Judge:
             elif caught_up[disk] < began and (lived := self.at_least(caught_up[disk], began) - waited) >= 0:
                 self.expect(entry["vs_installation"] != "before", "new_entry_passes_for_old", event, words)
                 may_be = entry["before_installation"] and lived < self.uncounted(disk[0], caught_up[disk], stamped)
-                self.expect(is_after or may_be, "installation_unknown_without_cause", event, words)
+                met_cut = any(began < joined and off < stamped for off, _, joined in power_cuts)
+                rule = "installation_unknown_" + ("after_power_cut" if met_cut else "without_cause")
+                self.expect(is_after or may_be, rule, event, words)
             if entry.get("time") and not entry["time_estimated"] and "wall" in self.field:
                 told = (
                     datetime.fromisoformat(entry["time"].replace("Z", "+00:00")).timestamp() - self.field["wall"]
@@ -589,7 +594,7 @@ class Judge:
                 cause = {"expired": overdue, "unsent": overdue or restarted, "in_doubt": overdue or restarted}
                 if state in cause:
                     self.expect(cause[state], "dropped_without_cause", event, words)
-                if event["kind"] == "list" and self.calm > 60 and began < self.end - 30:
+                if event["kind"] == "list" and began < self.end - 30:
                     rule = (
                         "keyless_in_doubt" if state == "in_doubt" and "retry_key" not in query else "settled_after_heal"
                     )
@@ -818,6 +823,7 @@ class Judge:
                 self.expect(index and (not after or after[0][1] >= index), "target_has_entry", event, words)
 
     def check_nodes(self):
+        self.expect(self.of["end"][0]["settled"], "settles", self.of["end"][0], lambda: f"after {self.calm:.0f} s")
         for event in self.of["died"]:
             self.expect(False, "nothing_dies", event, lambda: event["words"])
         views, full = {}, {e["node"] for e in self.of["full"]}
@@ -886,7 +892,7 @@ class Judge:
                             lambda: f"by {gain:.1f} s in {event['t'] - timed[0]['t0']:.1f} s"
                         )
                     timed = event, status
-                if event.get("final") and (self.calm > 60 or self.of["end"][0]["settled"]):
+                if event.get("final"):
                     self.expect(
                         status["delivered"] >= self.anyone_had.before(self.end - 10)
                         and (not status["pause"] or status["pause"]["for_s"] < 30),
@@ -937,15 +943,12 @@ def verdict(events):
     )
     for rule, cases in sorted(judge.breaches.items()):
         print(f"  broken {rule}, {len(cases)} of {judge.cases[rule]}: {str(cases[0])[:500]}")
-    if broken := sorted(judge.breaches):
-        print("BROKEN: " + ", ".join(broken))
-        return 1
     if len(judge.log) < 10:
         print("INCONCLUSIVE: too few commands were delivered")
         return 2
-    if not (judge.of["end"][0]["settled"] or judge.calm > 60):
-        print("UNSETTLED: no promise is broken, but too little time was left to judge how the run ends")
-        return 2
+    if broken := sorted(judge.breaches):
+        print("BROKEN: " + ", ".join(broken))
+        return 1
     print("HELD: no promise is broken")
     return 0
 

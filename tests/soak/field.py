@@ -19,6 +19,8 @@ from collections import namedtuple
 from pathlib import Path
 from urllib.parse import urlencode
 
+from ..audit.patience import Patience, time_run_s
+
 NET_ERRORS = (OSError, http.client.HTTPException, ValueError)
 CLOCK = 999  # a lone unit of another mesh, out of everyone's range: its time since boot is the medium's true time
 Boot = namedtuple("Boot", "node boot disk url token")
@@ -69,12 +71,6 @@ def until(condition, seconds):
     return result
 
 
-def need(condition, seconds, what):
-    if not (result := until(condition, seconds)):
-        raise Inconclusive(f"no {what} within {seconds} s")
-    return result
-
-
 class Field:
     """Nodes 1..consoles are consoles. Node N is named unit-N. `faults` is text for the medium's scenario.
     Entering it starts every node, and waits until the mesh is founded."""
@@ -96,7 +92,8 @@ class Field:
         self.root = Path(tempfile.mkdtemp(prefix="field-"))
         try:
             self.start()
-            need(self.is_whole, 70 + 10 * (self.slowdown - 1), "founding")
+            if not self.until(self.is_whole, 70 + 10 * (self.slowdown - 1)):
+                raise Inconclusive("the mesh was not founded in time")
         except BaseException:
             self.__exit__()
             raise
@@ -129,6 +126,13 @@ class Field:
         self.start_medium()
         for node in self.ids:
             self.boot(node)
+
+    def until(self, condition, seconds):
+        """For work that takes mesh time."""
+        patience = Patience(seconds, lambda: time_run_s(self.root))
+        while not (result := condition()) and not patience.is_over():
+            time.sleep(0.1)
+        return result
 
     def is_whole(self):
         views = [self.status(n) for n in self.ids if self.at.get(n)]
@@ -281,7 +285,7 @@ class ModemField(Field):
             a: [b for b in self.ids if a != b and math.dist(self.places[a], self.places[b]) < 540] for a in self.ids
         }
         self.modems = subprocess.Popen(
-            [sys.executable, __file__, json.dumps([links, self.loss, self.bit_rate, self.key_up_ms])],
+            [sys.executable, "-m", __name__, json.dumps([links, self.loss, self.bit_rate, self.key_up_ms])],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0
         )
         self.extras.append(self.modems)

@@ -17,6 +17,7 @@ using SessionId = std::uint64_t;   // drawn by the peer for each attempt to join
 using JoinTicket = std::uint64_t;  // drawn by the medium, and good for one join
 // Within one era, true time has skipped nothing. A medium that cannot be sure of that draws a new one.
 using Era = std::uint64_t;
+using ProcessId = std::uint32_t;  // on the peer's machine
 
 // These three keep every message within one datagram.
 inline constexpr std::size_t turn_event_bytes_max = 1300;
@@ -102,6 +103,7 @@ struct Join {
     JoinTicket ticket = 0;
     std::optional<TrueTime> last_turn;  // from an earlier session
     std::optional<Era> awake_in;        // that turn's era, unless this peer has been frozen since
+    ProcessId process = 0;
 };
 
 // A peer's only message. It states all that the medium needs, so any repeat makes up for a lost one.

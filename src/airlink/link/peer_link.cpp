@@ -1,5 +1,7 @@
 #include "airlink/link/peer_link.h"
 
+#include <unistd.h>
+
 #include "bundle/secrets.h"
 
 namespace emberline::airlink {
@@ -77,8 +79,9 @@ void PeerLink::on_turn(Turn turn) {
 
 // A fresh id each time makes every datagram of earlier sessions worthless to a replayer.
 void PeerLink::begin_session(JoinTicket ticket) {
-    state_ = PeerMessage{
-        .peer = state_.peer, .session = fresh_number(), .join = Join{ticket, last_turn_, awake_in_}};
+    state_ = PeerMessage{.peer = state_.peer,
+                         .session = fresh_number(),
+                         .join = Join{ticket, last_turn_, awake_in_, static_cast<ProcessId>(::getpid())}};
     turn_number_ = first_fresh_turn_ = 0;
     speak();
 }

@@ -8,6 +8,7 @@ from typing import Callable
 
 from .. import api
 from ..record import Event, read_records
+from ..patience import Patience
 from .crew import Crew, Order
 from .promises import Past, fault_at_rest, last_position
 from .site import ZONES, Row, Site
@@ -34,7 +35,9 @@ class Drill:
         self._site.found()
         for scene in [None, *scenes, *([self._flood] if self._flood_size else [])]:
             thread = self._part.spawn(self._play_scene, scene) if scene else self._part.spawn(self._rest)
-            thread.join(2 * self._patience_s)
+            patience = Patience(2 * self._patience_s, self._site.time_run_s)
+            while thread.is_alive() and not patience.is_over():
+                thread.join(1)
             if thread.is_alive():
                 self._part.recorder.write("stuck", stage=scene.__name__ if scene else "founding")
                 return
@@ -195,7 +198,7 @@ class Drill:
     def _rest(self) -> None:
         """A gate is given time to come right. What it has then is recorded, right or not."""
         self._await_one_log()
-        deadline = time.time() + self._patience_s / 2
+        patience = Patience(self._patience_s / 2, self._site.time_run_s)
         for unit in self._site.actuators:
             while True:
                 read = self._read(unit, target=unit)
@@ -206,7 +209,7 @@ class Drill:
                 rest = {"node": unit, "hardware": self._site.hardware[unit], "entries": entries, "t": time.time(),
                         "topic": self._site.rows[unit].topic,
                         "superseded": [entry["command"] for entry in read if unit in (entry["superseded_at"] or [])]}
-                if time.time() > deadline or not fault_at_rest(Past(read_records([self._site.record])), rest):
+                if patience.is_over() or not fault_at_rest(Past(read_records([self._site.record])), rest):
                     break
                 self._part.sleep(1)
             self._part.recorder.write("rest", **rest)

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from .. import api
 from ..part import Part
+from ..patience import time_run_s
 from ..plan import Settings, draw_places, name_of, write_radio
 from ..processes import ANY_PORT, Node, Process, Unit
 from ..quartermaster import install
@@ -132,6 +133,9 @@ class Site:
         node.power_off()
         node.command[node.command.index("--medium") + 1] = self._address(0 if is_in_reach else 1)
         node.power_on()
+
+    def time_run_s(self) -> float:
+        return time_run_s(self._folder)
 
     def _address(self, medium: int) -> str:
         greeting = self._media[medium].greeting
