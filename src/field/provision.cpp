@@ -126,15 +126,8 @@ Naming enrol_units(const Roster& roster, std::span<const NodeId> replace, const 
                    Register& known) {
     const std::vector<Unit> units = units_to_enrol(known, roster, replace, folder);
 
-    // An id may have been revoked before any enrolment had labelled it.
-    std::vector<NodeId> labelled;
-    for (const auto& [id, role] : known.roles) {
-        if (known.is_founding_unit(id) || !contains(replace, id) ||
-            known.names.label_of(id) != UnitLabel{id}) {
-            labelled.push_back(id);
-        }
-    }
-    Naming naming = name_units(known.names, roster, labelled);
+    // Any id's first enrolment may be in the log, and a later one's label then counts for nothing.
+    Naming naming = name_units(known.names, roster, known.ids());
     known.names = std::move(naming.directory);
     std::erase_if(naming.shared, [&](const std::string& name) { return known.called(name).size() < 2; });
     for (const Unit& unit : units) {

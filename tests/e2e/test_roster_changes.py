@@ -114,6 +114,18 @@ def test_no_unit_that_acts_gets_a_zone_before_the_mesh_knows_of_it(cli: Cli, tmp
     assert not (tmp_path / "bundles/3").exists()
 
 
+def test_a_replacement_gets_no_zone_that_the_mesh_would_not_learn_of(field: Field) -> None:
+    field.rows |= {8: "relay,,"}
+    field.provision()
+    field.switch_on(field.new)
+    field.await_enrolment(field.new)
+    field.rows |= {8: "gate,,north"}
+    field.provision("--replace", 8)
+    assert "add --rename" in field.cli("provision", "roster.csv").stdout
+    field.change("--rename")
+    assert reached(field.base, "zone:north") == [4, 5, 8]
+
+
 def test_a_zone_is_not_confirmed_without_a_unit_that_is_said_to_be_in_it(field: Field) -> None:
     field.rows |= {8: "sensor,,north"}
     assert field.provision(code=PENDING)["pending"] == [8]

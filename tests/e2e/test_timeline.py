@@ -58,6 +58,18 @@ def test_the_timeline_has_receipts_unsent_commands_outages_events_and_changes_of
     assert ("sound", "sent") in cells(rows, "command", "text", "outcome") and rows[-1]["kind"] == "gap"
 
 
+def test_a_stopped_consoles_logbook_shows_the_end_only_beside_those_of_all_others(named_mesh, cli):
+    base, truck = named_mesh.consoles
+    truck.send(b"open", wait="delivered")
+    truck.stop()
+    base.send(b"close", wait="delivered")
+    base.stop()
+    for console in base, truck:
+        cli("log", "export", f"{console.id}.logbook", "--data", console.data, "--bundle", console.bundle)
+    assert "may go on after entry 1" in cli("timeline", "2.logbook", "--out", "part.csv", code=4).stdout
+    assert cli("timeline", "1.logbook", "2.logbook", "--out", "all.csv", "--json")["gaps"] == []
+
+
 def test_an_unsent_command_outlasts_a_kill_and_the_consoles_memory_of_it(stranded_console, cli, tmp_path):
     console = stranded_console
     close = console.submit(b"close", expiry_s=0.1).json

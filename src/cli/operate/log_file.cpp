@@ -81,7 +81,7 @@ LogExtent LogExport::add_all(const NodeTarget& node, LogRange range) {
         range.stale || is_logbook;  // a cut-off console has the most to tell, and others have the log
     LogExtent log = read_log(node, range, output_, std::bind_front(&LogExport::add, this));
     log.is_out_of_touch = !is_current;
-    Document end{{"newest_index", log.known}, {"lagging", log.is_lagging()}};
+    Document end{{"newest_index", log.known}, {"lagging", log.is_lagging() || !log.is_running}};
     if (log.is_running && log.is_console) {
         end["running_at"] = utc_text(std::chrono::floor<DayTime::duration>(std::chrono::system_clock::now()));
     }

@@ -92,6 +92,13 @@ std::string saved_notes(const NodeTarget& node, Document& head) {
     head["inherited"] = config.inheritance.entries;
     head["orders_through"] = log.first_index() == 1 ? log.delivered() : 0;
     head["orders"] = indexes_in_force(log.signed_records());
+    for (const NodeId unit : log.roster().units()) {
+        const Role founded_as = config.credentials.consoles.contains(unit) ? Role::console : Role::relay;
+        if (config.role == Role::console &&
+            log.roster().holder(unit).role.value_or(founded_as) == Role::console) {
+            head["consoles"].push_back(unit);
+        }
+    }
 
     Notebook notebook{node.data(), config};
     WriteQueue never_saved;

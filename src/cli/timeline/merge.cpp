@@ -350,10 +350,13 @@ bool TimelineMerge::ends_early(const TimelineSource& source) const {
 
 std::vector<std::string> TimelineMerge::gaps() const {
     std::vector<std::string> sentences;
+    const auto has_logbook = [this](NodeId console) {
+        return std::ranges::any_of(
+            sources_, [&](const TimelineSource& source) { return source.head().console == console; });
+    };
     std::vector<NodeId> lacking;
     for (const auto& [console, entries] : unaccounted_) {
-        const auto owner = [](const TimelineSource& source) { return source.head().console; };
-        if (std::ranges::count(sources_, std::optional{console}, owner) == 0) {
+        if (!has_logbook(console)) {
             lacking.push_back(console);
         } else {
             sentences.push_back(fmt::format(
@@ -388,7 +391,12 @@ std::vector<std::string> TimelineMerge::gaps() const {
         sentences.push_back(
             fmt::format("The log has {} entries or more, and only {} are here.", newest, indexes_seen_));
     }
-    if (std::ranges::all_of(sources_, &TimelineSource::was_lagging)) {
+    // A stopped console cannot tell what came after it, unless no other could have sent it unseen.
+    const auto shows_the_end = [&](const TimelineSource& source) {
+        const std::set<NodeId>& consoles = source.head().consoles;
+        return !source.was_lagging() || (!consoles.empty() && std::ranges::all_of(consoles, has_logbook));
+    };
+    if (std::ranges::none_of(sources_, shows_the_end)) {
         sentences.push_back(fmt::format(
             "No console had caught up at its export, so the log may go on after entry {}.", last_index_));
     }

@@ -87,6 +87,7 @@ void TimelineSource::read_head() {
         }
         mesh_ = *mesh;
         head_.console = line.at("console").get<NodeId>();
+        head_.consoles = line.value("consoles", std::set<NodeId>{});
         line.at("names").get_to(head_.names);
         head_.former_names = former_labels_in(line);
         line.at("orders").get_to(head_.orders);

@@ -20,6 +20,7 @@ struct SourceNote {
 // What stands before the entries of a .logbook file. A plain export has none of it.
 struct SourceHead {
     std::optional<NodeId> console;
+    std::set<NodeId> consoles;  // of the mesh, if this one was stopped
     std::map<NodeId, std::string> names;
     FormerLabels former_names;
     std::set<LogIndex> orders;    // those in force
@@ -68,7 +69,7 @@ private:
     std::string_view line_;  // empty at the end of the file
     std::optional<LogIndex> index_;
     LogIndex newest_known_ = 0;
-    bool was_lagging_ = false;
+    bool was_lagging_ = true;
     std::string running_at_;
 };
 
