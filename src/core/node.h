@@ -132,6 +132,10 @@ public:
     [[nodiscard]] service::Reading read(Instant now, LogIndex index, const service::Interest& interest = {});
     // The same with its proof checked, for a host that has time for that between frames.
     [[nodiscard]] std::optional<Entry> entry(LogIndex index);
+    // While this holds, the host calls judge_on() between other events. That gives true when a reader that
+    // got NotYet::judging should ask again.
+    [[nodiscard]] bool is_judging() const;
+    [[nodiscard]] bool judge_on(Instant now);
     // False past the point of an order to go on, where it takes a Cursor.
     [[nodiscard]] bool names_one_entry(LogIndex index) const;
     // Of a delivered entry, or of the one before the first. Nothing if the disk has lost it, as above.

@@ -63,6 +63,7 @@ private:
     void on_entry(LogIndex index, const StoredEntry& entry);
     void hear_authority(const Notice& notice);
     void recall_own_unchecked();
+    [[nodiscard]] bool knows_standing(LogIndex index, const StoredEntry& stored) const;
     void check_own_entries();
     [[nodiscard]] CommandUpdate as_told(CommandUpdate progress) const;
     [[nodiscard]] std::vector<CommandUpdate> take_updates();

@@ -21,6 +21,8 @@ struct Caps {
     // A failing disk leaves entries in memory. Past this many the log takes a gap, and refills it later.
     // It exceeds all that can become stable at once, or no node would keep the last of those.
     std::size_t unsaved_entries = 2 * consoles_max * unaccepted_fragments;
+    // The reads that one turn spends on a late command's rivals. Only a host whose turns take time sets it.
+    std::size_t judging_work = ~std::size_t{0};
 
     // Repair's tables. What a full one forgets is asked for again.
     std::size_t refill_clients = 24;

@@ -394,8 +394,9 @@ std::vector<service::Delivery> LogRoutes::take_entries(Reader& reader, Instant n
     for (int reads = 0; reads < reads_at_once_max && bytes < stream_part_bytes && skip_to_match(reader) &&
                         reader.next && is_behind(reader);
          ++reads) {
-        service::Reading reading =
-            host_.read(now, *reader.next, {.filter = reader.filter, .may_wait = reader.may_wait});
+        service::Reading reading = host_.read(
+            now, *reader.next,
+            {.filter = reader.filter, .may_wait = reader.may_wait, .effort = service::Effort::of_batch});
         if (auto* const delivery = std::get_if<service::Delivery>(&reading)) {
             bytes += line_bytes_min + 2 * delivery->entry.payload.size();
             entries.push_back(std::move(*delivery));
@@ -501,7 +502,8 @@ void LogRoutes::finish(const ReaderPointer& reader, Instant now) {
 std::optional<LogIndex> LogRoutes::newest_live(Instant now, LogIndex last) const {
     for (LogIndex index = last; index >= host_.node().first_index() && last - index < live_looks_max;
          --index) {
-        const service::Reading reading = host_.read(now, index, {.proves_all = false});
+        const service::Reading reading =
+            host_.read(now, index, {.proves_all = false, .effort = service::Effort::none});
         if (const auto* const delivery = std::get_if<service::Delivery>(&reading);
             delivery != nullptr && !delivery->freshness.catch_up) {
             return index;

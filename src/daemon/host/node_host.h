@@ -32,7 +32,7 @@ class NodeObserver {
 public:
     virtual ~NodeObserver() = default;
     virtual void on_update(const CommandUpdate& update) = 0;
-    virtual void on_log_changed(Instant now) = 0;  // it grew, or a write has ended
+    virtual void on_log_changed(Instant now) = 0;  // it grew, a write has ended, or an entry is judged
 };
 
 // Runs a Node on a real radio and disk. Writes go to a thread of their own; all else is on the loop's.
@@ -112,6 +112,7 @@ private:
     SubmitTimes submit_times_;
     mutable PauseClock pause_clock_;  // StatusLog reads the status every few seconds
     bool disk_failing_ = false;
+    bool will_judge_on_ = false;
     std::vector<std::pair<WriteId, std::function<void(bool)>>> awaiting_writes_;
     HostCounters counters_;
     ProofChecker checker_{loop_};

@@ -16,7 +16,8 @@ void ProofWatch::on_log_changed(Instant now) {
     const LogIndex last = std::min(host_.delivered(), next_ + entries_per_step - 1);
     std::vector<service::Delivery> watched;
     for (; next_ <= last; ++next_) {
-        service::Reading reading = host_.read(now, next_, {.proves_all = is_console});
+        service::Reading reading =
+            host_.read(now, next_, {.proves_all = is_console, .effort = service::Effort::none});
         auto* const delivery = std::get_if<service::Delivery>(&reading);
         if (delivery == nullptr) {
             break;  // its refill brings the next call

@@ -19,8 +19,8 @@ void Scrubber::step(Node& node, Instant now) {
     next_ = std::max(next_, node.status(now).first_index);
     const LogIndex last = std::min(host_.delivered(), next_ + entries_per_step - 1);
     for (; next_ <= last; ++next_) {
-        std::ignore =
-            node.read(now, next_, {.proves_all = false});  // finding nothing is what starts a refill
+        // Finding nothing is what starts a refill.
+        std::ignore = node.read(now, next_, {.proves_all = false, .effort = service::Effort::none});
     }
     if (next_ > host_.delivered()) {
         next_ = 1;

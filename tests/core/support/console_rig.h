@@ -4,7 +4,7 @@
 
 #include "core/base/require.h"
 #include "core/entry/command_body.h"
-#include "core/service/command/standing.h"
+#include "core/service/command/standings.h"
 #include "core/service/console/console.h"
 #include "core/service/receipt/receipt_desk.h"
 #include "core/support/memory_disk.h"
@@ -35,6 +35,7 @@ public:
     }
     [[nodiscard]] bool knows_all_members(const Entry& /*entry*/) const override { return true; }
     [[nodiscard]] bool begins_incident(const Entry& /*entry*/) const override { return false; }
+    [[nodiscard]] std::uint64_t knowledge() const override { return 0; }
 
 private:
     Reader read_;

@@ -74,6 +74,7 @@ bool Conditions::judge_again(LogIndex index, StoredEntry& stored) {
     }
     add_verdict(stored, *verdict);
     entry_store_.put(index, stored);
+    ++verdicts_renewed_;
     return true;
 }
 

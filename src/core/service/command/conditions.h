@@ -23,6 +23,7 @@ public:
     // Goes on with the oldest of those that are unfinished.
     void resume();
     [[nodiscard]] bool is_judging(LogIndex index) const { return unfinished_.contains(index); }
+    [[nodiscard]] std::uint64_t verdicts_renewed() const { return verdicts_renewed_; }  // by judge_again()
     [[nodiscard]] LogIndex last_named(NameKey key) const;
     [[nodiscard]] std::vector<NodeId> units_named() const;  // rising
     [[nodiscard]] std::vector<NameKey> zones_named() const;
@@ -42,6 +43,7 @@ private:
     Repeats& repeats_;
     std::map<NameKey, LogIndex> last_named_;    // bounded by the number of ids and codes
     std::map<LogIndex, Rereading> unfinished_;  // by the entry's index
+    std::uint64_t verdicts_renewed_ = 0;
 };
 
 }  // namespace emberline

@@ -15,6 +15,7 @@ public:
     // Nothing while the entry is being refilled, or judged again after that.
     [[nodiscard]] std::optional<Entry> entry(LogIndex index);
     [[nodiscard]] bool is_judging(LogIndex index) const { return conditions_.is_judging(index); }
+    [[nodiscard]] std::uint64_t verdicts_renewed() const { return conditions_.verdicts_renewed(); }
     [[nodiscard]] LogIndex last_named(NameKey key) const { return conditions_.last_named(key); }
     [[nodiscard]] std::vector<NodeId> units_named() const { return conditions_.units_named(); }
     [[nodiscard]] std::vector<NameKey> zones_named() const { return conditions_.zones_named(); }

@@ -2,8 +2,6 @@
 // later. docs/maintainers/ordering.md has the rules.
 #pragma once
 
-#include <map>
-
 #include "core/entry/entry.h"
 
 namespace emberline {
@@ -13,6 +11,7 @@ inline constexpr Stamp doubt_ticks = 16;
 
 // On the order's clock, or on another that both have.
 [[nodiscard]] bool ends_before(const Span& span, const Span& other);
+[[nodiscard]] bool may_apply(const Entry& entry);
 [[nodiscard]] bool can_supersede(const Entry& entry);
 // Both need a span. If neither is later than the other, their order is in doubt.
 [[nodiscard]] bool is_later(const Entry& entry, const Entry& other);
@@ -24,6 +23,11 @@ inline constexpr Stamp doubt_ticks = 16;
 // The log files the entries that may supersede others under these, so that a search reads few others.
 using StandingKey = std::uint64_t;
 [[nodiscard]] std::vector<StandingKey> standing_keys_of(const Entry& entry);
+inline constexpr StandingKey key_of_admin_records = 0;
+// In the entry's topic.
+[[nodiscard]] StandingKey key_to_any(const Entry& entry);
+[[nodiscard]] StandingKey key_to_many(const Entry& entry);  // a zone, or a long list
+[[nodiscard]] StandingKey key_to_unit(const Entry& entry, NodeId unit);
 
 // What one node knows of the entries before the one that is judged.
 class Past {
@@ -45,24 +49,8 @@ public:
     [[nodiscard]] virtual std::vector<NodeId> members(const Entry& entry) const = 0;
     [[nodiscard]] virtual bool knows_all_members(const Entry& entry) const = 0;
     [[nodiscard]] virtual bool begins_incident(const Entry& entry) const = 0;
-};
-
-// A pure function of the log, so all nodes that can tell agree. It keeps recent answers only to save time.
-class Standings {
-public:
-    explicit Standings(const Past& past) : past_(past) {}
-
-    // Fills in where the entry is superseded, and by what. Gives the targets at which this node cannot tell.
-    std::vector<NodeId> judge(Entry& entry) const;
-
-private:
-    class Search;
-    using Place = std::tuple<LogIndex, LogHash, NodeId>;
-    using Answers = std::map<Place, LogIndex>;  // the entry that supersedes it there, or 0
-
-    const Past& past_;
-    mutable Answers recent_;
-    mutable Answers older_;
+    // While it stays the same, this node has learnt nothing that it could not tell.
+    [[nodiscard]] virtual std::uint64_t knowledge() const = 0;
 };
 
 }  // namespace emberline

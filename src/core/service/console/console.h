@@ -31,6 +31,8 @@ public:
     [[nodiscard]] bool take_found_tries() { return std::exchange(has_found_tries_, false); }
     // Once a gap has closed, it may know where a command is superseded.
     void on_log_changed();
+    // Looks again at the commands whose standing it could not tell.
+    void judge_doubted();
     void on_timer(Instant now) { queue_.on_timer(now); }
     [[nodiscard]] std::optional<Instant> next_deadline() const { return queue_.next_deadline(); }
 

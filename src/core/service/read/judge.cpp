@@ -22,7 +22,11 @@ Reading Judge::read(Instant now, LogIndex index, const Interest& interest) const
         return Filtered::out;
     }
     const Verdict verdict = entry->verdict;
-    judge_standing(*entry, interest.filter.unit.value_or(self));
+    if (interest.effort == Effort::none) {
+        entry->may_be_superseded = entry->span.has_value();
+    } else if (!judge_standing(*entry, interest.filter.unit.value_or(self), interest.effort)) {
+        return NotYet::judging;
+    }
     if (entry->verdict != verdict && interest.may_wait && may_await_refill(*entry)) {
         return NotYet::lacks_context;
     }
@@ -55,13 +59,14 @@ bool Judge::may_await_refill(const Entry& entry) const {
            newest->stamp < entry.stamp + patience;
 }
 
-void Judge::judge_standing(Entry& entry, NodeId unit) const {
+bool Judge::judge_standing(Entry& entry, NodeId unit, Effort effort) const {
     const Verdict verdict = entry.verdict;
     if (verdict == Verdict::applies && entry.index > from_.log.state().judged.index) {
         entry.verdict = Verdict::unknown;  // it may yet prove a repeat
     }
-    const bool is_unsure = std::ranges::count(standings_.judge(entry), unit) > 0;
-    entry.verdict = is_unsure ? Verdict::unknown : verdict;
+    const std::optional<std::vector<NodeId>> unsure = standings_.judge(entry, effort == Effort::of_batch);
+    entry.verdict = !unsure || std::ranges::count(*unsure, unit) > 0 ? Verdict::unknown : verdict;
+    return unsure.has_value();
 }
 
 Freshness Judge::freshness(Instant now, const Entry& entry) const {

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "core/service/command/standings.h"
 #include "core/service/proof/verifier.h"
 #include "core/service/read/delivery.h"
 #include "core/service/read/known_past.h"
@@ -26,16 +27,19 @@ public:
     };
 
     explicit Judge(Sources sources)
-        : from_(std::move(sources)), past_(from_.config, from_.log, from_.roster) {}
+        : from_(std::move(sources)),
+          past_(from_.config, from_.log, from_.roster),
+          standings_(past_, from_.config.caps.judging_work) {}
 
     [[nodiscard]] Reading read(Instant now, LogIndex index, const Interest& interest = {}) const;
 
     // Steps of that, for one who has the entry already. The first fills in where it is superseded, and makes
     // its verdict `unknown` if it cannot tell that of the unit. The entry may be past a gap, and what is then
-    // unknown may be known once the gap is filled.
-    void judge_standing(Entry& entry, NodeId unit) const;
+    // unknown may be known once the gap is filled. It gives false if that takes more turns.
+    bool judge_standing(Entry& entry, NodeId unit, Effort effort = Effort::whole) const;
     [[nodiscard]] Freshness freshness(Instant now, const Entry& entry) const;
     [[nodiscard]] std::optional<ProofCheck> proof_check(const Entry& entry) const;
+    [[nodiscard]] Standings& standings() const { return standings_; }
 
 private:
     [[nodiscard]] bool is_running() const { return static_cast<bool>(from_.gauge_age); }
@@ -43,7 +47,7 @@ private:
 
     Sources from_;
     KnownPast past_;
-    Standings standings_{past_};
+    mutable Standings standings_;
 };
 
 }  // namespace emberline::service

@@ -1,5 +1,7 @@
 #include "core/service/read/known_past.h"
 
+#include <xxhash.h>
+
 #include "core/entry/command_body.h"
 
 namespace emberline::service {
@@ -59,6 +61,20 @@ bool KnownPast::knows_all_members(const Entry& entry) const {
 
 bool KnownPast::begins_incident(const Entry& entry) const {
     return emberline::begins_incident(config_.credentials.authority, entry.index, entry.payload);
+}
+
+std::uint64_t KnownPast::knowledge() const {
+    const LogState& state = log_.state();
+    std::vector<std::uint64_t> facts{log_.verdicts_renewed(),
+                                     log_.unfiled_through(),
+                                     state.judged.index < state.tip.index ? state.judged.index : end_of_log,
+                                     roster_.watch().may_lack_some() ? 1U : 0U,
+                                     roster_.revision(),
+                                     roster_.chain().digest_through(end_of_log)};
+    for (const IndexRange gap : state.gaps.ranges()) {
+        facts.insert(facts.end(), {gap.first, gap.last});
+    }
+    return XXH3_64bits(facts.data(), facts.size() * sizeof(std::uint64_t));
 }
 
 }  // namespace emberline::service

@@ -24,7 +24,7 @@ std::vector<Entry> ProofWait::standing_among(std::span<const LogIndex> indexes) 
     std::vector<Entry> commands;
     for (const LogIndex index : indexes) {
         Entry entry = past_.read(index).value_or(Entry{});
-        standings_.judge(entry);
+        host_.judge_standing(entry);
         if (entry.verdict != Verdict::overridden && !is_superseded_at(entry, host_.config.id)) {
             commands.push_back(std::move(entry));
         }

@@ -19,6 +19,7 @@ public:
         Log& log;
         WriteQueue& writes;
         std::function<bool()> is_caught_up;
+        std::function<void(Entry&)> judge_standing;
     };
 
     ProofWait(Host host, const Records& records);
@@ -38,7 +39,6 @@ private:
 
     Host host_;
     service::KnownPast past_{host_.config, host_.log, host_.roster};
-    Standings standings_{past_};
     std::optional<LogIndex> waited_for_;  // the swap whose wait has begun
     std::optional<Instant> until_;
 };

@@ -1,5 +1,3 @@
-#include "core/service/command/standing.h"
-
 #include <gmock/gmock.h>
 
 #include <set>
@@ -7,6 +5,7 @@
 #include "core/base/random.h"
 #include "core/entry/admin_record.h"
 #include "core/entry/try_tag.h"
+#include "core/service/command/standings.h"
 
 namespace emberline {
 namespace {
@@ -54,6 +53,7 @@ public:
     }
     std::optional<Stamp> stamp_bound(LogIndex index) const override { return log.at(index - 1).stamp; }
     std::optional<bool> reaches(const Entry& entry, NodeId unit) const override {
+        ++lookups;
         return entry.zone && only_of.value_or(unit) != unit ? std::nullopt
                                                             : std::optional{is_target(entry, unit)};
     }
@@ -68,6 +68,7 @@ public:
     }
     bool knows_all_members(const Entry& /*entry*/) const override { return !only_of; }
     bool begins_incident(const Entry& entry) const override { return is_incident(entry); }
+    std::uint64_t knowledge() const override { return skipped + damaged.size() + unjudged.size(); }
 
     std::vector<Entry> log;
     LogIndex skipped = 0;
@@ -75,6 +76,7 @@ public:
     std::set<LogIndex> unjudged;
     std::optional<NodeId> only_of;  // as at a relay
     mutable std::size_t reads = 0;
+    mutable std::size_t lookups = 0;
 
 private:
     mutable std::map<StandingKey, std::set<LogIndex>> filed_;
@@ -298,10 +300,10 @@ TEST(SupersessionModel, AWholeLogGivesTheModelsAnswersInAnyOrderOfReading) {
     std::size_t superseded = 0;
     for (std::uint64_t seed = 0; seed < 300; ++seed) {
         DrawnLog drawn{seed};
-        const Standings standings{drawn.past};
+        Standings standings{drawn.past};
         for (int reads = 0; reads < 120; ++reads) {
             Entry entry = drawn.past.log.at(drawn.random.below(drawn.past.log.size()));
-            ASSERT_THAT(standings.judge(entry), IsEmpty());
+            ASSERT_THAT(standings.judge(entry).value(), IsEmpty());
             std::vector<NodeId> at;
             std::set<LogIndex> by;
             for (const auto& [unit, winner] : drawn.truth.at(entry.index - 1)) {
@@ -329,9 +331,9 @@ TEST(SupersessionModel, ANodeThatLacksPartOfTheLogSaysUnknownAndNeverContradicts
             past.damaged.insert(drawn.random.below(200));
             past.unjudged.insert(drawn.random.below(100));
         }
-        const Standings standings{past};
+        Standings standings{past};
         for (Entry entry : std::span{past.log}.subspan(past.skipped)) {
-            const std::vector<NodeId> unknown = standings.judge(entry);
+            const std::vector<NodeId> unknown = standings.judge(entry).value();
             const std::map<NodeId, LogIndex>& truth = drawn.truth.at(entry.index - 1);
             for (const NodeId unit : entry.superseded_at) {
                 ASSERT_TRUE(truth.contains(unit)) << "seed " << seed << ", entry " << entry.index;
@@ -347,6 +349,142 @@ TEST(SupersessionModel, ANodeThatLacksPartOfTheLogSaysUnknownAndNeverContradicts
     }
     EXPECT_GT(unsure, 1000U);
     EXPECT_GT(sure, 3 * unsure);
+}
+
+// What a node can tell, by the rule as it is written: for one unit at a time, and with nothing kept.
+struct PlainRule {
+    struct Fate {
+        LogIndex superseded_by = 0;
+        bool is_sure = true;
+    };
+
+    Fate fate_of(const Entry& entry, NodeId unit) {
+        Fate fate;
+        for (LogIndex index = entry.index;;) {
+            index = std::max({past.last_before(index, key_of_admin_records),
+                              past.last_before(index, key_to_many(entry)),
+                              past.last_before(index, key_to_unit(entry, unit))});
+            if (index == 0 || is_given_after(entry, past.stamp_bound(index).value())) {
+                return fate;
+            }
+            const std::optional<Entry> other = past.read(index);
+            if (!other) {
+                return {0, false};
+            }
+            if (is_incident(*other)) {
+                return {index};
+            }
+            if (!can_supersede(*other) || !may_apply(*other) || may_follow(entry, *other) ||
+                past.reaches(*other, unit) == false) {
+                continue;
+            }
+            if (!known.contains({index, unit})) {
+                known[{index, unit}] = fate_of(*other, unit);
+            }
+            if (const Fate of_rival = known.at({index, unit}); of_rival.superseded_by == 0) {
+                if (of_rival.is_sure && past.reaches(*other, unit).has_value() &&
+                    other->verdict == Verdict::applies) {
+                    return {index};
+                }
+                fate.is_sure = false;
+            }
+        }
+    }
+
+    const ListedPast& past;
+    std::map<std::pair<LogIndex, NodeId>, Fate> known;
+};
+
+// Gives the units where it is unsure.
+std::vector<NodeId> judge_in_turns(Standings& standings, Entry& entry, const std::function<void()>& between) {
+    while (true) {
+        standings.begin_turn();
+        if (std::optional<std::vector<NodeId>> unsure = standings.judge(entry)) {
+            return std::move(*unsure);
+        }
+        EXPECT_TRUE(entry.may_be_superseded);
+        do {
+            between();
+        } while (!standings.resume());
+    }
+}
+
+TEST(SupersessionModel, ShortTurnsAndKeptAnswersGiveThePlainRulesVerdictsWhileTheNodeLearns) {
+    std::size_t turns = 0;
+    std::size_t doubts = 0;
+    for (std::uint64_t seed = 0; seed < 400; ++seed) {
+        DrawnLog drawn{seed};
+        Random& random = drawn.random;
+        ListedPast& past = drawn.past;
+        past.skipped = random.chance(0.3) ? random.below(40) : 0;
+        past.only_of = random.chance(0.5) ? std::optional{gate} : std::nullopt;
+        for (int each = 0; each < 6; ++each) {
+            past.damaged.insert(1 + random.below(120));
+            past.unjudged.insert(1 + random.below(80));
+        }
+        const auto learn = [&] {
+            ++turns;
+            std::set<LogIndex>& lacking = random.chance(0.5) ? past.damaged : past.unjudged;
+            if (!lacking.empty() && random.chance(0.02)) {
+                lacking.erase(std::prev(lacking.end()));
+            }
+        };
+        Standings standings{past, 1 + random.below(8)};
+        for (int reads = 0; reads < 100; ++reads) {
+            Entry entry = past.log.at(past.skipped + random.below(past.log.size() - past.skipped));
+            const std::vector<NodeId> unsure = judge_in_turns(standings, entry, learn);
+            std::vector<NodeId> at;
+            std::vector<NodeId> unknown;
+            PlainRule rule{past};
+            for (const NodeId unit : entry.zone ? past.members(entry) : entry.targets) {
+                const auto fate =
+                    entry.span && may_apply(entry) ? rule.fate_of(entry, unit) : PlainRule::Fate{};
+                if (fate.superseded_by > 0) {
+                    at.push_back(unit);
+                    ASSERT_THAT(entry.superseded_by, testing::Contains(fate.superseded_by))
+                        << "seed " << seed;
+                } else if (!fate.is_sure) {
+                    unknown.push_back(unit);
+                }
+            }
+            ASSERT_EQ(entry.superseded_at, at) << "seed " << seed << ", entry " << entry.index;
+            ASSERT_EQ(unsure, unknown) << "seed " << seed << ", entry " << entry.index;
+            doubts += unknown.size();
+        }
+    }
+    EXPECT_GT(turns, 10'000U);
+    EXPECT_GT(doubts, 3000U);
+}
+
+TEST_F(Supersession, ARelayJudgesALateListInShortTurnsWithOneReadForEachRivalAndKeepsTheAnswer) {
+    constexpr std::size_t rivals = 8000;
+    constexpr Stamp queue = 300;
+    constexpr std::size_t work_max = 500;
+    past.only_of = other_gate;
+    for (Stamp stamp = 1000; past.log.size() < rivals; ++stamp) {
+        past.add(given(stamp - queue, stamp - queue, stamp,
+                       {.zone = ZoneAddress{"north"}, .giver = Giver{7, static_cast<std::uint32_t>(stamp)}}));
+    }
+    Entry late;
+    for (int unit = 100; unit < 356; ++unit) {
+        late.targets.push_back(static_cast<NodeId>(unit));
+    }
+    late = past.add(given(std::nullopt, 20'000, 20'000, late));
+    Standings paced{past, work_max};
+    std::size_t reads = 0;
+    const auto count = [&] {
+        EXPECT_LE(past.reads, work_max);
+        EXPECT_LE(std::exchange(past.lookups, 0), 20 * work_max);
+        reads += std::exchange(past.reads, 0);
+        Entry prompt = given(30'000, 30'000, 30'000, {.index = rivals + 2});
+        EXPECT_TRUE(paced.judge(prompt, true));
+        past.reads = 0;
+    };
+    EXPECT_THAT(judge_in_turns(paced, late, count), testing::ElementsAreArray(late.targets));
+    count();
+    EXPECT_LT(reads, rivals + 2 * queue);
+    EXPECT_TRUE(paced.judge(late));
+    EXPECT_EQ(past.reads, 0U);
 }
 
 }  // namespace

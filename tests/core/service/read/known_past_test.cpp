@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "core/port/crypto.h"
+#include "core/service/command/standings.h"
 #include "core/service/read/saved_reader.h"
 #include "core/support/log_rig.h"
 
