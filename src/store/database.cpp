@@ -1,6 +1,7 @@
 #include "store/database.h"
 
 #include <fcntl.h>
+#include <fmt/core.h>
 
 #include <algorithm>
 
@@ -103,6 +104,40 @@ Bytes Database::read_tail() {
     });
 }
 
+LogIndex Database::highest_index(LogIndex known) {
+    constexpr LogIndex end = LogIndex{1} << 36U;  // no log gets that far
+    constexpr LogIndex leaps_per_run = 8;  // a bad sector may be slow to fail, so it is not read too often
+    LogIndex highest = known;
+    const auto reads_all = [&](std::string_view statement, LogIndex after) {
+        try {
+            Query query = connection_.query(statement);
+            for (query.bind(after); query.step();) {
+                const auto place = static_cast<LogIndex>(query.number_at(0));
+                highest = without_checksum(query.bytes_at(1), place) ? std::max(highest, place) : highest;
+            }
+            return true;
+        } catch (const SqliteError& error) {
+            if (!error.is_damage()) {
+                throw;
+            }
+            return false;
+        }
+    };
+    constexpr std::array<std::pair<std::string_view, std::string_view>, 2> tables{
+        {{"SELECT place, value FROM entries WHERE place > ? ORDER BY place DESC",
+          "SELECT place, value FROM entries WHERE place > ? ORDER BY place"},
+         {"SELECT place, value FROM strays WHERE place > ? ORDER BY place DESC",
+          "SELECT place, value FROM strays WHERE place > ? ORDER BY place"}}};
+    for (const auto& [downwards, upwards] : tables) {
+        std::ignore = reads_all(downwards, highest);
+        for (LogIndex after = highest; after < end && !reads_all(upwards, after);) {
+            after = std::max(after, highest);
+            after += 1 + (after - highest) / leaps_per_run;
+        }
+    }
+    return highest;
+}
+
 Recovered Database::read_records() {
     Recovered found;
     const bool reached_end = unless_damaged([&] {
@@ -175,7 +210,12 @@ void Database::fold(const WriteBatch& changes, const Seal& seal, bool avoids_dam
         appender_.emplace(file_, Connection::Access::frugal).abandon();
         appender_->execute(settings);
     }
+    const bool leaves_tail = avoids_damage && !may_append() && !is_well_formed(Extent::tail);
     commit(connection_, [&] {
+        if (leaves_tail) {  // dropping it would follow its pages
+            connection_.execute(schema);
+            connection_.execute(fmt::format("ALTER TABLE tail RENAME TO lost_tail_{}", seal.commits).c_str());
+        }
         if (!may_append()) {
             renew_tail();
         }
@@ -218,6 +258,7 @@ void Database::renew_tail() {
 
 void Database::append(std::size_t offset, ByteView frame) {
     Connection& appender = appender_.value();
+    journal_pages_ = 0;  // if this fails, the next fold renews the tail
     commit(appender, [&] {
         appender.query("SELECT 1 FROM tail").step();  // only a statement notices a table that is new
         appender.overwrite("tail", offset, frame);

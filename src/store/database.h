@@ -25,6 +25,8 @@ public:
     // Every sound record that can be reached. `damaged` says that it met others, or could not go on.
     [[nodiscard]] Recovered read_records();
     [[nodiscard]] Bytes read_tail();
+    // The last index with a sound entry, or `known` if none is later. It looks past damaged pages.
+    [[nodiscard]] LogIndex highest_index(LogIndex known);
 
     // Checksums do not cover SQLite's own structure, where a key out of order hides rows written later.
     enum class Extent : std::uint8_t { records, tail, whole_file };
@@ -39,7 +41,8 @@ public:
     void abandon() noexcept { connection_.abandon(); }
 
     // These two make their changes whole or not at all, and return once they are synced. The first makes the
-    // tail void. With `avoids_damage` its entries become strays, which have a table of their own.
+    // tail void. With `avoids_damage` its entries become strays, which have a table of their own, and a
+    // damaged tail is left behind for a new one.
     void fold(const WriteBatch& changes, const Seal& seal, bool avoids_damage);
     void append(std::size_t offset, ByteView frame);
     // A journal must begin with a fold.

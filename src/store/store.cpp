@@ -299,11 +299,14 @@ void Store::inspect(Database& database) {
         seal_.records_digest += checksums_[place_of_record(key)] = record_checksum(key, value);
     }
     const bool has_all_records = saved && !found.damaged && saved->records_digest == seal_.records_digest;
-    const Bytes frames = saved ? database.read_tail() : Bytes{};
+    const std::optional<Seal>& copy = seal_copy_->newest();
+    const Bytes frames = saved || copy ? database.read_tail() : Bytes{};
+    if (!saved && copy) {
+        seal_.commits = Tail::commit_before(frames, copy->commits).value_or(0);
+    }
     while (const auto batch = tail_.take(ByteView{frames}.subspan(tail_.bytes()), seal_.commits + 1)) {
         remember(*batch);
     }
-    const std::optional<Seal>& copy = seal_copy_->newest();
     if (!has_all_records) {
         damage_ = fmt::format("{} has lost some of its records", database_name);
     } else if (copy && copy->commits > seal_.commits) {
@@ -495,12 +498,7 @@ void Store::commit(const WriteBatch& batch) {
     // First, so that this write also bears the sync that starts the journal over.
     writer_->recycle_long_journal(batch.is_hurried);
     const auto began = std::chrono::steady_clock::now();
-    const std::uint64_t number = seal_.commits + 1;
-    if (const auto frame = writer_->may_append() ? tail_.frame_of(batch, number) : std::nullopt) {
-        writer_->append(tail_.bytes(), *frame);
-        const std::scoped_lock lock{reader_mutex_};
-        require(tail_.take(*frame, number).has_value(), "a frame reads as it was written");
-    } else {
+    if (!append(batch)) {
         fold(batch, seal_after(batch));
     }
     remember(batch);
@@ -512,6 +510,25 @@ void Store::commit(const WriteBatch& batch) {
         seal_copy_->write(seal_);
     }
     require_files();
+}
+
+bool Store::append(const WriteBatch& batch) {
+    const std::uint64_t number = seal_.commits + 1;
+    const std::optional<Bytes> frame = writer_->may_append() ? tail_.frame_of(batch, number) : std::nullopt;
+    if (!frame) {
+        return false;
+    }
+    try {
+        writer_->append(tail_.bytes(), *frame);
+    } catch (const SqliteError& error) {
+        if (!error.is_damage() || !is_long()) {
+            throw;
+        }
+        return false;
+    }
+    const std::scoped_lock lock{reader_mutex_};
+    require(tail_.take(*frame, number).has_value(), "a frame reads as it was written");
+    return true;
 }
 
 void Store::fold(const WriteBatch& batch, const Seal& seal) {
@@ -627,15 +644,21 @@ void Store::copy_sound_rows(Database& to) {
         }
         return entry.has_value();
     };
-    std::vector<bool> is_copied(reader_ ? seal_.highest_index : 0);
+    std::vector<bool> is_copied;
     for (int vain_passes = 0; vain_passes < vain_passes_max; ++vain_passes) {
+        // Both seals may be lost, or old, so the tables say how far the log goes.
+        if (writer_ && damage_pending_) {
+            seal_.highest_index = writer_->highest_index(seal_.highest_index);
+        }
+        is_copied.resize(reader_ ? static_cast<std::size_t>(seal_.highest_index) : 0);
         for (std::size_t place = 0; place < is_copied.size(); ++place) {
             if (!is_copied[place] && copy(place + 1)) {
                 is_copied[place] = true;
                 vain_passes = -1;
             }
         }
-        if (std::ranges::find(is_copied, false) == is_copied.end()) {
+        // Without a seal, reads that fail could pass for the log's end, so then it makes every pass.
+        if (!damage_pending_ && std::ranges::find(is_copied, false) == is_copied.end()) {
             return;
         }
         require_working_card(false);  // it may have been out meanwhile

@@ -88,6 +88,7 @@ private:
     void reopen();
     void settle();
     void commit(const WriteBatch& batch);
+    [[nodiscard]] bool append(const WriteBatch& batch);  // false if it takes a fold
     void fold(const WriteBatch& batch, const Seal& seal);
     [[nodiscard]] Seal seal_after(const WriteBatch& batch) const;
     void remember(const WriteBatch& batch);

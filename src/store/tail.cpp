@@ -68,4 +68,18 @@ std::optional<WriteBatch> Tail::take(ByteView frames, std::uint64_t commit) {
     return batch;
 }
 
+// Frames that end sooner are from before a fold, and would bring older values back.
+std::optional<std::uint64_t> Tail::commit_before(ByteView frames, std::uint64_t last) {
+    constexpr std::uint64_t frames_max = capacity / sizeof(std::uint64_t);  // each has a checksum
+    for (std::uint64_t first = last; first > 0 && last - first < frames_max; --first) {
+        Tail tail;
+        while (tail.take(frames.subspan(tail.bytes()), first + tail.commits())) {
+        }
+        if (first + tail.commits() > last) {
+            return first - 1;
+        }
+    }
+    return std::nullopt;
+}
+
 }  // namespace emberline

@@ -18,6 +18,8 @@ public:
     // Takes in the first frame of `frames`, and gives its batch. Nothing unless it is whole, and that
     // commit's.
     std::optional<WriteBatch> take(ByteView frames, std::uint64_t commit);
+    // For a database that has lost its seal: the commit that the frames follow, if they reach `last`.
+    [[nodiscard]] static std::optional<std::uint64_t> commit_before(ByteView frames, std::uint64_t last);
 
     [[nodiscard]] const WriteBatch& changes() const { return changes_; }  // of all its batches together
     [[nodiscard]] std::size_t bytes() const { return bytes_; }

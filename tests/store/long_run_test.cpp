@@ -218,6 +218,28 @@ TEST_F(LongRun, DamageAmongTheEntriesOfALongLogIsMendedWithNoRebuild) {
     }
 }
 
+TEST_F(LongRun, ALongLogLeavesADamagedTailBehindWithNoRebuild) {
+    open(image).write(batch_of_entries(1, long_log));
+    for (std::size_t start = sector; start + sector < Tail::capacity; start += sector) {
+        SCOPED_TRACE(start);
+        copy_folder(image, folder);
+        overwrite(folder / "node.db", start, std::string(sector, '\0'));
+        {
+            Store store = open(folder);
+            for (LogIndex index = long_log + 1; index <= long_log + 3; ++index) {
+                store.write(batch_of_entries(index, index));
+            }
+            disk.is_dead = true;
+        }
+        disk.is_dead = false;
+        Store store = open(folder);
+        ASSERT_EQ(store.damage(), "");
+        ASSERT_EQ(store.read_entry(long_log + 3), entry_at(long_log + 3));
+        refill(store, long_log + 3);
+        ASSERT_FALSE(fs::exists(folder / "damaged-node.db"));
+    }
+}
+
 TEST_F(LongRun, OpenBugABadBitInARecordMakesAStartCopyALongLog) {
     WriteBatch first = batch_of_entries(1, long_log);
     first.records["keys"] = Bytes{'r', 'e', 't', 'r', 'y'};

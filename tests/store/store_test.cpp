@@ -586,6 +586,69 @@ TEST_F(StoreTest, ARebuildLosesNothingWhicheverSyncFails) {
     }
 }
 
+TEST_F(StoreTest, AKillAtAnyCallOfARebuildLosesNoEntryThatAWholeRebuildKeeps) {
+    constexpr LogIndex last = 120;
+    const auto blank = [&](const char* name, std::size_t offset, std::size_t size) {
+        return [=, this] { overwrite(folder / name, offset, std::string(size, '\0')); };
+    };
+    const auto lose_both_seals_and_a_leaf = [&] {
+        fs::remove(folder / "seal");
+        blank("node.db", page, page)();
+        blank("node.db", fs::file_size(folder / "node.db") - 8 * page, page)();
+    };
+    const std::vector<std::function<void()>> harms{blank("seal", 0, 2 * sector), blank("seal", 0, sector),
+                                                   blank("seal", sector, sector), lose_both_seals_and_a_leaf};
+    const auto rebuild = [&] {
+        Store store = open();
+        store.write({});
+        return entries_in(store, last);
+    };
+    for (const auto& harm : harms) {
+        fs::remove_all(folder);
+        open().write(batch_of_entries(1, last - 1));
+        open().write(batch_of_entries(last, last));
+        harm();
+        keep_crash_image();
+        const std::size_t kept = rebuild();
+        ASSERT_GT(kept, last - 10);
+        for (const FaultyDisk::Call call : {FaultyDisk::Call::write, FaultyDisk::Call::sync}) {
+            for (int number = 0, was_met = 1; was_met != 0; ++number) {
+                restore_crash_image();
+                {
+                    Store store = open();
+                    disk.fault = {call, number, true};
+                    try {
+                        store.write({});
+                    } catch (const std::runtime_error&) {
+                        EXPECT_LT(disk.fault->calls_before, 0);
+                    }
+                    was_met = disk.fault->calls_before < 0 ? 1 : 0;
+                    disk.is_dead = true;
+                }
+                disk.is_dead = false;
+                disk.fault.reset();
+                ASSERT_EQ(rebuild(), kept) << "harm " << &harm - harms.data() << ", call " << number;
+            }
+        }
+    }
+}
+
+TEST_F(StoreTest, TheTailsEntriesOutlastTheDatabasesSeal) {
+    {
+        Store store = open();
+        for (LogIndex index = 1; index <= 10; ++index) {
+            store.write(batch_of_entries(index, index));
+        }
+        keep_crash_image();
+    }
+    restore_crash_image();
+    Connection{folder / "node.db", Connection::Access::shared}.execute("DELETE FROM records");
+    Store store = open();
+    EXPECT_NE(store.damage(), "");
+    store.write({});
+    EXPECT_EQ(entries_in(store, 10), 10);
+}
+
 TEST_F(StoreTest, ConfirmsNoWriteOnceItsFilesAreRemovedOrReplaced) {
     for (const std::string name : {"node.db", "node.db-wal", ""}) {
         fs::remove_all(folder);
