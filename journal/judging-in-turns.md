@@ -1,0 +1,21 @@
+# Judging a late command in short turns
+
+A command's rivals are all that were stamped since it was given, which may be the whole log. The walk back cost targets × entries × queue, in one turn of the radio's thread ([the bug](bugs/late-close-hangs-every-relay.md)).
+
+| option | verdict |
+| --- | --- |
+| A relay judges only its own unit | Its readers would lose `superseded_at`, and a console would still hang. |
+| Keep each target's walk, and slice it | Turns are short, but 256 targets read the log 256 times, and the gate waits for that. |
+| Say `unknown` past some depth | It changes verdicts, and a late "close" would not be obeyed. |
+| Save the standing with the entry | It changes the disk's format, and what a relay can tell grows as it refills. |
+| One walk for a set of units, in slices, with the answer kept | Chosen. |
+
+- **One walk.** A walk carries its open units, and reads each entry once. Lists of units are shared, so a quarrel over a zone holds one list.
+- **One doubt is enough.** Once a unit is in doubt, another doubtful rival can change nothing, and is not judged. That removes the factor of the queue.
+- **Slices.** A call does 2,048 reads' work at most. The node goes on with up to 16 unfinished searches between other events, and wakes the readers. Readers of many entries share one such allowance for a turn. A prompt command always has enough.
+- **Doubtful answers are kept too,** with a digest of what the node lacked: its gaps, its roster and its renewed verdicts. They are void once that changes.
+- **The simulator sets no allowance,** since its turns take no time. So the stories' luck is unchanged.
+
+The tester's relays took over 60 s and 165 MB. They now take under a second and 4 MB, with a cut and with an undated command.
+
+**Cost.** A unit's reader waits for the walk, since its commands come in order. A sender hears of a late command's index only after it.
