@@ -23,3 +23,6 @@ A wait is over when its seconds have passed on the wall **and** in the mesh, or 
 | test | cause | change |
 | --- | --- | --- |
 | `test_requests_that_reach_a_frozen_console…` | A new medium starts time after 0.8 s. On a quick machine the test froze its console before that, so the console dated by the wall. On a slow one time had begun, and stood while the medium waited for the frozen node, so `queued` was true. With time begun, it failed 4 of 4. The earlier guess, a slow medium, was wrong. | It plays both cases, and in the second the freeze lasts in mesh time. `stranded_console` now waits for its radio, so that its 29 tests no longer have two scenes. |
+| `test_a_tap_on_a_retry_that_has_just_moved_asks_first` | The browser's scroll anchoring moved the button, as its comment says. With stalls planted in the test, it failed 5 of 6 with anchoring and 0 of 8 without. | None: anchoring was off already. |
+| `test_a_command_submitted_as_a_freeze_ends…` | **Not found.** The console ended with no message and did not unwind. The node ignores `SIGPIPE`, and sets no timer that could kill it, so a signal from outside fits best. But with `--json` a node's last words go to an output that the harness threw away. | A failed test now prints the exit code and the output of each process that had ended. |
+| The stories that fail on other draws | They are not races: one commit always gives one result. Each holds a time or a cost near its limit, which any change on the air draws anew. | None. [`tools/retrial.py`](gain-or-luck.md#a-limit-that-trips) tells luck from a loss. |

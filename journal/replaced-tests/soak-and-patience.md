@@ -13,3 +13,4 @@ No seed, load or fault changed. These changes await a reader who did not write t
 | `installation_unknown_without_cause` | The test ignored it. | It fails the test. If the command waited through a power cut, the name is `installation_unknown_after_power_cut`, which the test passes over. | That is `new-unit-unknown`, and shows by luck. `test_young_units.py` always shows it. |
 | `eventually()`, and the patience of the audit and the drill | Seconds on the wall. | The same seconds, on the wall and in the mesh. | [They only end a hang](../steady-tests.md). |
 | `test_requests_that_reach_a_frozen_console…` | One of two scenes, by luck. | Both, with the same assertions. | |
+| `test_a_command_that_the_mesh_held_up…` | It passes though no gate had to refuse. | Unchanged. A new test beside it has the command logged in time, and demands the gate's own refusal. | |

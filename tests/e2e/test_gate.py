@@ -197,6 +197,20 @@ def test_a_command_that_the_mesh_held_up_past_its_expiry_never_moves_the_gate(ga
     assert gate.moves() == ["close"]
 
 
+def test_a_command_that_is_logged_in_time_and_reaches_the_gate_past_its_expiry_is_refused_there(gate):
+    console, expiry_s = gate.mesh.consoles[0], 60
+    gate.start("--open-within", 3600)
+    assert gate.order(b"close", wait="confirmed").status == 200
+    gate.node.kill()
+    console.outlast(5)  # The medium waits for it at first, and that wait would count towards the command's age.
+    sent = console.send(b"open", targets=gate.node.id, expiry_s=expiry_s, wait="accepted")
+    console.outlast(expiry_s + 1)
+    gate.node.start()
+    answer = console.call("GET", f"/v1/commands/{sent['ticket']}", wait="confirmed", timeout_s=180)
+    assert answer.refusal == (409, "failed") and answer.json["receipts"][0]["reason"] == "too old"
+    assert gate.moves() == ["close"]
+
+
 def test_a_move_that_hangs_is_given_up_and_the_next_command_is_obeyed(gate):
     gate.start("--move-within", 2, actuator='echo "$0" >> moves; if [ "$0" = open ]; then sleep 600; fi')
     opening = gate.order(b"open")

@@ -136,6 +136,15 @@ def test_a_cut_off_console_is_not_told_that_it_holds_what_it_sees_free(trucks, c
     assert "not decided" in cli("sector", "take", "sector-3", "--data", base.data, "--timeout", 1, code=4).stderr
 
 
+def test_a_holder_whose_release_is_on_its_way_is_not_told_that_it_holds(trucks, cli):
+    base, *others = caught_up(trucks)[0].mesh.nodes
+    cli("sector", "take", "sector-3", "--data", base.data, "--timeout", PATIENCE_S)
+    for node in others:
+        node.kill()
+    for verb in "release", "take":
+        assert "not decided" in cli("sector", verb, "sector-3", "--data", base.data, "--timeout", 1, code=4).stderr
+
+
 def test_a_take_that_waited_in_a_cut_while_another_won_is_answered_with_the_holder(field, emberline, cli):  # noqa: F811
     def take(console, timeout_s):
         return ["sector", "take", "sector-3", "--data", field.row(console)["data"], "--timeout", str(timeout_s)]
