@@ -85,4 +85,4 @@ Three submissions of four were refused by tests that run in real time. They had 
 | Both presets' stories at once | Known to make the longest sanitized stories run out of time. |
 | One chain of builds and stories, with the linters at `nice` 19 in its gaps, and a lock that the Python tests wait for | Chosen. The fuzzers are not niced, since a starved input would pass for one that hangs. |
 
-Both presets' Python tests then run together, with one worker for each core between them. The 269 that never run the program run only once. Tests that run it without a node still run twice, as the sanitizers watch its parsers.
+Both presets' Python tests then run together, with 20 and 24 workers on 32 cores: they mostly wait, and a worker of the release takes about 0.22 of a core. The 269 that never run the program run only once. Tests that run it without a node still run twice, as the sanitizers watch its parsers.
