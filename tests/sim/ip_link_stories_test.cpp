@@ -222,6 +222,33 @@ TEST(IpLinkStory, AnEmptyDiskRefills3000EntriesInTenSeconds) {
     EXPECT_LT(seconds_until(mesh, [&] { return mesh.delivered_count(east) >= 3000; }), 10);
 }
 
+// The spokes take the hub's checkpoint, so they claim the entries too, and the uplink is the newest stream.
+TEST(IpLinkStory, AHubAsksItsUplinkThoughItsSlowSpokesAreNeverAllAtRest) {
+    constexpr std::size_t valley = 15;
+    constexpr std::size_t last = 22;
+    constexpr LogIndex entries = 300;
+    const NodeId hub = node(valley + 1);
+    std::vector<Point> places = grid_of(valley);
+    for (double far = far_away; places.size() < last; far += far_away) {
+        places.push_back({far, 0});
+    }
+    Scenario scenario = field(places, 1);
+    scenario.ip_links = {{hub, node(2), {40ms, 40ms}, 0ms, 64, {{0s, 200s}}}};
+    for (std::size_t spoke = valley + 2; spoke <= last; ++spoke) {
+        scenario.ip_links.push_back(link(node(spoke), hub, 500ms));
+    }
+    add_load(scenario, {west}, 5, 60s, 60s + entries * 1s / 4);
+    Mesh mesh{scenario};
+    mesh.run_for(-mesh.now() + 200s);
+    ASSERT_GE(mesh.delivered_count(west), entries);
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.status(hub).entries_missing > 0; }, 120s));
+    mesh.crash(node(2));
+    mesh.run_for(60s);
+    ASSERT_GT(mesh.status(node(last)).entries_missing, 0);
+    mesh.boot(node(2));
+    EXPECT_TRUE(mesh.run_until([&] { return mesh.delivered_count(node(last)) >= entries; }, 180s));
+}
+
 TEST(IpLinkStory, ARevokedPeerIsShutOutAndNoOtherLinkGoesDown) {
     Scenario scenario = two_valleys(9);
     const NodeId stolen = node(19);

@@ -144,16 +144,35 @@ Report Gateway::report_for(Instant now, const Stream& stream) {
     return report;
 }
 
-std::optional<Packet> Gateway::compose(Instant now, Stream& stream) {
+bool Gateway::heeds(const Stream& stream) const {
+    return stream.boot && !host_.forks.shuns(stream.session.peer);
+}
+
+std::optional<StreamId> Gateway::next_to_fetch(Instant now) const {
+    std::optional<StreamId> next;
+    Instant earliest_wait = Instant::max();
+    for (const auto& [id, stream] : streams_) {
+        if (stream->log.is_fetching()) {
+            return std::nullopt;
+        }
+        const bool can_ask = heeds(*stream) && stream->flow.room() > 0;
+        if (const auto since = can_ask ? stream->log.waits_since(now) : std::nullopt;
+            since && *since < earliest_wait) {
+            earliest_wait = *since;
+            next = id;
+        }
+    }
+    return next;
+}
+
+std::optional<Packet> Gateway::compose(Instant now, Stream& stream, bool may_fetch) {
     Packet packet;
     const std::size_t room = stream.flow.room();
-    const bool is_heeded = stream.boot && !host_.forks.shuns(stream.session.peer);
+    const bool is_heeded = heeds(stream);
     if (is_heeded && room > 0) {
-        const auto is_fetching = [](const auto& other) { return other->log.is_fetching(); };
         stream.live.write_messages(packet, room);
         stream.notices.write(packet, room);
-        stream.log.write(now, packet, stream.flow,
-                         std::ranges::none_of(streams_ | std::views::values, is_fetching));
+        stream.log.write(now, packet, stream.flow, may_fetch);
         stream.ways.write(packet);
         packet.riders = std::exchange(stream.riders, {});
     }
@@ -183,6 +202,7 @@ std::optional<Packet> Gateway::compose(Instant now, Stream& stream) {
 StreamEffects Gateway::take_effects(Instant now) {
     follow_view();
     deadline_.reset();
+    const std::optional<StreamId> fetcher = next_to_fetch(now);
     for (auto next = streams_.begin(); next != streams_.end();) {
         const StreamId id = next->first;
         Stream& stream = *(next++)->second;
@@ -190,7 +210,7 @@ StreamEffects Gateway::take_effects(Instant now) {
             end(id, holds_key_of(stream) ? Ending::silent : Ending::key_changed);
             continue;
         }
-        while (const std::optional<Packet> packet = compose(now, stream)) {
+        while (const std::optional<Packet> packet = compose(now, stream, id == fetcher)) {
             stream.flow.on_sent(effects_.packets.emplace_back(id, encode_packet(*packet)).second.size());
         }
     }

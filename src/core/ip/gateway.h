@@ -71,7 +71,10 @@ private:
     [[nodiscard]] bool holds_key_of(const Stream& stream) const;
     [[nodiscard]] Stream* way_to(NodeId console) const;
     [[nodiscard]] Report report_for(Instant now, const Stream& stream);
-    [[nodiscard]] std::optional<Packet> compose(Instant now, Stream& stream);
+    [[nodiscard]] bool heeds(const Stream& stream) const;
+    // One peer at a time is asked for entries.
+    [[nodiscard]] std::optional<StreamId> next_to_fetch(Instant now) const;
+    [[nodiscard]] std::optional<Packet> compose(Instant now, Stream& stream, bool may_fetch);
 
     GatewayContext host_;
     Transport* radio_ = nullptr;

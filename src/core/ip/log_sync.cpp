@@ -14,6 +14,8 @@ using namespace std::chrono_literals;
 constexpr Backoff checkpoint_gap{.first = 1s, .longest = 30s};
 // Another peer may have what this one lacked.
 constexpr Duration fetch_gap = 2s;
+// A peer that has the entries keeps the turn for so many fetches, and then waits for the others.
+constexpr unsigned fetches_per_turn = 8;
 
 }  // namespace
 
@@ -74,12 +76,26 @@ void LogSync::take_entries(Instant now, const Packet& packet) {
     }
     if (packet.entries->is_last) {
         const std::optional<IndexRange> gap = lack(now, asked_for_errand_);
-        fetches_from_ = gap && gap->first == gap_at_asking_->first ? now + fetch_gap : now;
+        const bool was_vain = gap && gap->first == gap_at_asking_->first;
+        fetches_from_ = was_vain ? now + fetch_gap : now;
+        fruitful_in_a_row_ = was_vain ? 0 : (fruitful_in_a_row_ + 1) % fetches_per_turn;
         gap_at_asking_.reset();
     }
 }
 
-void LogSync::write(Instant now, Packet& packet, const Flow& flow, bool may_fetch) {
+std::optional<IndexRange> LogSync::lack_within_tip(Instant now, bool of_errand) {
+    const std::optional<IndexRange> gap = lack(now, of_errand);
+    return gap && gap->first <= their_tip_ ? gap : std::nullopt;
+}
+
+std::optional<Instant> LogSync::waits_since(Instant now) {
+    if (now < fetches_from_ || (!lack_within_tip(now, false) && !lack_within_tip(now, true))) {
+        return std::nullopt;
+    }
+    return fruitful_in_a_row_ > 0 ? Instant::min() : fetches_from_;
+}
+
+void LogSync::write(Instant now, Packet& packet, const Flow& flow, bool has_turn) {
     if (flow.room() == 0) {
         return;
     }
@@ -87,7 +103,7 @@ void LogSync::write(Instant now, Packet& packet, const Flow& flow, bool may_fetc
     if (std::exchange(owes_checkpoint_, false) && !log_.is_halted()) {
         packet.checkpoint = order_.checkpoint(false);
     }
-    if (may_fetch && !is_fetching() && now >= fetches_from_) {
+    if (has_turn && !is_fetching()) {
         ask(now, packet);
     }
     serve(now, packet, flow.refill_room());
@@ -96,7 +112,7 @@ void LogSync::write(Instant now, Packet& packet, const Flow& flow, bool may_fetc
 // An errand and the node's own gap take turns, so neither waits for the other.
 void LogSync::ask(Instant now, Packet& packet) {
     for (const bool for_errand : {!asked_for_errand_, asked_for_errand_}) {
-        if (const std::optional<IndexRange> gap = lack(now, for_errand); gap && gap->first <= their_tip_) {
+        if (const std::optional<IndexRange> gap = lack_within_tip(now, for_errand)) {
             gap_at_asking_ = gap;
             asked_for_errand_ = for_errand;
             packet.want = IndexRange{gap->first, std::min(gap->last, gap->first + wanted_entries_max - 1)};

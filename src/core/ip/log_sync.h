@@ -14,8 +14,9 @@ public:
         : order_(order), log_(log), radio_(radio), peer_(peer) {}
 
     void hear(Instant now, const Packet& packet, const Flow& flow);
-    // `may_fetch`: no other peer is sending entries.
-    void write(Instant now, Packet& packet, const Flow& flow, bool may_fetch);
+    // Nothing if it has nothing to ask for now. Of all peers, the one with the earliest gets the turn.
+    [[nodiscard]] std::optional<Instant> waits_since(Instant now);
+    void write(Instant now, Packet& packet, const Flow& flow, bool has_turn);
     [[nodiscard]] bool is_fetching() const { return gap_at_asking_.has_value(); }
     void stop_fetching() { gap_at_asking_.reset(); }
 
@@ -29,6 +30,7 @@ private:
     void take_entries(Instant now, const Packet& packet);
     [[nodiscard]] LogFeed& with_errands(Instant now);
     [[nodiscard]] std::optional<IndexRange> lack(Instant now, bool of_errand);
+    [[nodiscard]] std::optional<IndexRange> lack_within_tip(Instant now, bool of_errand);
     void ask(Instant now, Packet& packet);
     void serve(Instant now, Packet& packet, std::size_t room);
 
@@ -46,6 +48,7 @@ private:
     LogIndex their_tip_ = 0;
     std::optional<IndexRange> gap_at_asking_;
     bool asked_for_errand_ = false;  // last time
+    unsigned fruitful_in_a_row_ = 0;
     Instant fetches_from_ = Instant::min();
     std::optional<IndexRange> owed_;
 };
