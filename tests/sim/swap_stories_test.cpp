@@ -160,6 +160,25 @@ TEST_F(SwapStory, ACommandFromBeforeTheEnrolmentWaitsForNoSignature) {
 }
 
 // To the console, the one that its disk lacks is just what a thief of the old gate could make.
+TEST_F(SwapStory, AConsoleHasOnlyAFewLateSignaturesOpenAtOnce) {
+    const std::vector<NodeId> burnt{node(6), node(7), node(8), node(9)};
+    for (const NodeId unit : burnt) {
+        send({.payload = Bytes(maced_bytes), .targets = {unit}});
+    }
+    const LogIndex before = mesh.status(console).delivered;
+    std::size_t most_open = 0;
+    mesh.on_air = [&](const AirRecord&) {
+        const NodeStatus status = mesh.status(console);
+        most_open = std::max<std::size_t>(most_open, status.queued + status.pending);
+    };
+    office.sign({.revoked = burnt});
+    carry_records();
+    mesh.run_for(60s);
+    mesh.on_air = {};
+    EXPECT_GT(mesh.status(console).delivered, before + burnt.size());
+    EXPECT_EQ(most_open, 3);
+}
+
 TEST_F(SwapStory, AConsoleSignsOnlyForWhatItsOwnDiskHasStamped) {
     const LogIndex unknown = tell_gate();
     restart_empty(console);

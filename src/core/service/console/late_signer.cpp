@@ -19,6 +19,8 @@ constexpr std::string_view account_prefix = "proof/signed/";
 constexpr std::size_t runs_max = 256;  // only a forgery or a restored disk ends one; the oldest is forgotten
 // Having an expiry, it is not sent by a later boot, which makes its own.
 constexpr Duration signature_expiry = std::chrono::hours{1};
+// Others wait behind those that are stamped. With several, the rest still follow at a good pace.
+constexpr std::size_t under_way_max = 3;
 
 bool is_in_book(const Entry& entry, const CommandBook& book) {
     return std::ranges::any_of(book.find_stamped(entry.stamp), [&](const BookedCommand* command) {
@@ -129,23 +131,31 @@ void LateSigner::step(Instant now, Console& console) {
     }
 }
 
+// A replacement that is there waits for its signatures, so it goes before the ids that are only revoked.
 std::optional<LateSigner::Job> LateSigner::next_job(const Console& console) {
     std::erase_if(owed_,
                   [this](NodeId unit) { return owed_through(unit) <= accounts_[unit].signed_through; });
+    std::size_t under_way = 0;
+    std::optional<NodeId> next;
     for (const NodeId unit : owed_) {
-        const Account& account = accounts_[unit];
-        const std::optional<CommandReport> sent =
-            account.ticket ? console.report(*account.ticket) : std::nullopt;
-        const LogIndex through = owed_through(unit);
-        if ((!sent || sent->progress.state > CommandState::accepted) &&
-            through <= host_.log.state().judged.index) {
-            // What this disk stamped under an earlier key may be a thief's.
-            const LogIndex after = std::max({account.signed_through, host_.config.inheritance.entries,
-                                             host_.trust.holder(host_.config.id).since});
-            return Job{unit, through, {{.unit = unit}, after + 1, through, log_index_max}};
+        const std::optional<Ticket> ticket = accounts_[unit].ticket;
+        if (const std::optional<CommandReport> sent = ticket ? console.report(*ticket) : std::nullopt;
+            sent && sent->progress.state <= CommandState::accepted) {
+            ++under_way;
+        } else if (owed_through(unit) <= host_.log.state().judged.index &&
+                   (!next ||
+                    (host_.trust.holder(unit).is_enrolled && !host_.trust.holder(*next).is_enrolled))) {
+            next = unit;
         }
     }
-    return std::nullopt;
+    if (!next || under_way >= under_way_max) {
+        return std::nullopt;
+    }
+    // What this disk stamped under an earlier key may be a thief's.
+    const LogIndex after = std::max({accounts_[*next].signed_through, host_.config.inheritance.entries,
+                                     host_.trust.holder(host_.config.id).since});
+    const LogIndex through = owed_through(*next);
+    return Job{*next, through, {{.unit = next}, after + 1, through, log_index_max}};
 }
 
 bool LateSigner::gather(Job& job, const CommandBook& book) {

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "core/entry/command_body.h"
+#include "core/service/proof/late_signature.h"
 #include "core/support/console_rig.h"
 #include "core/time/age_gauge.h"
 
@@ -20,6 +21,19 @@ Stamp submitted_stamp(const Entry& entry) {
         entry.long_wait_s.value_or(entry.waited_s == waited_unknown ? 0 : entry.waited_s);
     return entry.stamp - entry.lead.value_or(0) -
            std::chrono::seconds{std::max<std::int64_t>(told - 1, 0)} / stamp_tick;
+}
+
+TEST(CommandQueue, ALateSignatureGoesBehindUrgentCommandsAndBeforeRoutineOnes) {
+    ConsoleRig console;
+    const Ticket routine = console.submit(lasting("routine"));
+    const Ticket signature = console.submit({.payload = sign_late({}, {}, {siren, 1, {{}}}), .urgent = true});
+    const Ticket close = console.submit({.payload = bytes_of("close"), .urgent = true, .targets = {siren}});
+    console.admit();
+    for (const Ticket next : {close, signature, routine}) {
+        EXPECT_EQ(console.state(next), queued);
+        ASSERT_TRUE(console.stamp());
+        EXPECT_EQ(console.state(next), pending);
+    }
 }
 
 TEST(CommandQueue, TellsEachStateOnlyOnceItIsTrue) {
