@@ -1,6 +1,7 @@
 // Names and zones change while the mesh runs.
 #include <fmt/format.h>
 
+#include "core/entry/address.h"
 #include "core/service/console/tagging.h"
 #include "sim/zone_story.h"
 
@@ -281,6 +282,19 @@ TEST_F(StaleConsoleStory, AConditionThatMissedItsTargetsNewZoneFails) {
     EXPECT_EQ(settle(stale).progress.verdict, Verdict::overridden);
     send({.targets = {gate}, .if_quiet_since = 3});
     EXPECT_THAT(binding(gate), ElementsAre(2, 4));
+}
+
+TEST_F(ZoneStory, AConditionTellsItsZoneFromAnotherWithTheSameCode) {
+    ASSERT_EQ(code_of("division-33"), code_of("division-40"));
+    relabel({{gate, "spare", {"division-33"}}, {node(5), "", {"division-40"}}});
+    send({.zone = "division-40"});
+    EXPECT_EQ(send({.targets = {gate}, .if_quiet_since = 1}).progress.verdict, Verdict::applies);
+    send({.zone = "division-33"});
+    send({.zone = "division-40"});
+    EXPECT_EQ(send({.targets = {gate}, .if_quiet_since = 3}).progress.verdict, Verdict::overridden);
+    send({.zone = "division-40"});
+    EXPECT_EQ(send({.targets = {gate}, .if_quiet_since = 5}).progress.verdict, Verdict::overridden);
+    EXPECT_THAT(binding(gate), ElementsAre(3, 4));
 }
 
 TEST_F(ZoneStory, AConditionCoversAZoneThatItsTargetHasLeftSince) {

@@ -7,6 +7,7 @@
 
 #include "core/base/two_way.h"
 #include "core/entry/command_body.h"
+#include "core/entry/quiet_zones.h"
 
 namespace emberline {
 
@@ -144,7 +145,7 @@ std::vector<NameKey> keys_watched(const Entry& entry) {
         return {subject_key(code_of(entry.subject))};
     }
     std::vector<NameKey> keys = keys_named(entry);
-    std::ranges::transform(entry.quiet_zones, std::back_inserter(keys), zone_key);
+    std::ranges::transform(watched_codes(entry), std::back_inserter(keys), zone_key);
     return keys;
 }
 

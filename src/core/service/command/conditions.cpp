@@ -4,6 +4,7 @@
 
 #include "core/base/short_text.h"
 #include "core/entry/command_body.h"
+#include "core/entry/quiet_zones.h"
 
 namespace emberline {
 
@@ -13,6 +14,20 @@ namespace {
 // former spelling only if the log has broken the condition under that code.
 bool compares_texts(const Entry& entry) {
     return !entry.subject.empty() && try_tag_of(entry) && entry.subject == plain_name(entry.subject);
+}
+
+// Of one that has a watched key: whether that is more than a code that another name shares.
+bool breaks_condition(const Entry& earlier, const Entry& entry) {
+    if (!rules_zones_out(entry)) {
+        return !compares_texts(entry) || earlier.subject == entry.subject;
+    }
+    const auto counts = [&](const std::string& zone) {
+        return watches_zone(entry, zone) || std::ranges::count(listed_zones(entry), zone) > 0;
+    };
+    return (earlier.zone
+                ? counts(earlier.zone->name)
+                : std::ranges::find_first_of(earlier.targets, entry.targets) != earlier.targets.end()) ||
+           std::ranges::any_of(listed_zones(earlier), counts);
 }
 
 // A node that cannot tell whether it is a repeat cannot tell its verdict either.
@@ -39,7 +54,7 @@ bool Conditions::judge_next(const Entry& entry, StoredEntry& stored) {
         const LogIndex base = entry_store_.state().base.index;
         // An entry of unknown verdict may be a repeat, which overrides nothing.
         const bool is_plain =
-            newest > *since && !compares_texts(entry) &&
+            newest > *since && !compares_texts(entry) && !rules_zones_out(entry) &&
             (newest <= base ||
              (base == 0 && entry_store_.peek(newest).value_or(StoredEntry{}).verdict != Verdict::unknown));
         verdict = is_plain ? Verdict::overridden : read_back(entry, std::min(newest, index - 1));
@@ -95,7 +110,7 @@ std::optional<Verdict> Conditions::read_back(const Entry& entry, LogIndex newest
         }
         const Entry earlier = open_entry(progress.next, *stored);
         const bool shares_a_key = std::ranges::find_first_of(watched, keys_named(earlier)) != watched.end();
-        if (shares_a_key && (!compares_texts(entry) || earlier.subject == entry.subject)) {
+        if (shares_a_key && breaks_condition(earlier, entry)) {
             if (stored->verdict.value_or(Verdict::unknown) == Verdict::unknown &&
                 !repeats_.judge(earlier, *stored)) {
                 return std::nullopt;

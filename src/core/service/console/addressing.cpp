@@ -7,6 +7,7 @@
 #include "core/base/short_text.h"
 #include "core/entry/address.h"
 #include "core/entry/admin_record.h"
+#include "core/entry/quiet_zones.h"
 
 namespace emberline {
 
@@ -55,7 +56,11 @@ std::optional<std::string> complete_address(Submission& submission, const Roster
             return "this console's roster has no such zone";
         }
     } else if (submission.if_quiet_since && submission.subject.empty()) {
-        std::set<NameCode> zones;
+        std::set<std::string> zones;
+        const auto add_zones = [&](NodeId unit, std::set<std::string>& to) {
+            std::ranges::move(roster.zones(unit, *submission.if_quiet_since + 1, end_of_log),
+                              std::inserter(to, to.end()));
+        };
         for (const NodeId target : submission.targets) {
             if (const LogIndex known = last_of_unknown_zones(roster, target);
                 *submission.if_quiet_since < known) {
@@ -63,10 +68,13 @@ std::optional<std::string> complete_address(Submission& submission, const Roster
                     "the zones of {} are not known before index {}, so a condition must start there or later",
                     roster.directory().name_of(target), known);
             }
-            std::ranges::transform(roster.zones(target, *submission.if_quiet_since + 1, end_of_log),
-                                   std::inserter(zones, zones.end()), code_of);
+            add_zones(target, zones);
         }
-        submission.quiet_zones.assign(zones.begin(), zones.end());
+        std::set<std::string> all;
+        for (const NodeId unit : zones.empty() ? std::vector<NodeId>{} : roster.units()) {
+            add_zones(unit, all);
+        }
+        submission.quiet_zones = quiet_zones_for(zones, all);
     }
     return std::nullopt;
 }

@@ -3,6 +3,7 @@
 #include "core/disk/records.h"
 #include "core/entry/address.h"
 #include "core/entry/command_body.h"
+#include "core/entry/quiet_zones.h"
 #include "core/service/roster/migrate/former_targets.h"
 
 namespace emberline {
@@ -92,10 +93,8 @@ bool NodeRoster::overrides(const Entry& entry) const {
     }
     const auto was_in_unwatched_zone = [&](NodeId unit) {
         const LogIndex first = std::min(entry.if_quiet_since.value(), entry.index - 1) + 1;
-        const auto is_unwatched = [&](NameCode zone) {
-            return std::ranges::count(entry.quiet_zones, zone) == 0;
-        };
-        return std::ranges::any_of(roster.recorded_zones(unit, first, entry.index), is_unwatched, code_of);
+        return std::ranges::any_of(roster.recorded_zones(unit, first, entry.index),
+                                   [&](const std::string& zone) { return !watches_zone(entry, zone); });
     };
     const auto has_lost_name = [&](NodeId unit) {
         return roster.has_lost_name(unit, entry.roster_number, entry.index) ||

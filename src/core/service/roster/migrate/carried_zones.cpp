@@ -1,6 +1,7 @@
 #include "core/service/roster/migrate/carried_zones.h"
 
 #include "core/entry/address.h"
+#include "core/entry/quiet_zones.h"
 #include "core/replica/log/recovery.h"
 
 namespace emberline {
@@ -85,8 +86,7 @@ Verdict CarriedZones::verdict_on(const Entry& entry) const {
             return Verdict::overridden;
         }
         const bool escapes_condition = entry.if_quiet_since && entry.subject.empty() &&
-                                       spell.sure_from != 0 &&
-                                       std::ranges::count(entry.quiet_zones, code_of(spell.zone)) == 0;
+                                       spell.sure_from != 0 && !watches_zone(entry, spell.zone);
         is_sure = is_sure || (has_joined && spell.spans(entry));
         may_be_overridden = may_be_overridden || was_passed || escapes_condition;
     }
