@@ -205,16 +205,18 @@ void Database::commit(Connection& connection, const std::function<void()>& chang
     journal_pages_ = connection.journal_pages();
 }
 
-void Database::fold(const WriteBatch& changes, const Seal& seal, bool avoids_damage) {
+void Database::fold(const WriteBatch& changes, const Seal& seal, Detours detours) {
     if (!may_append()) {
         appender_.emplace(file_, Connection::Access::frugal).abandon();
         appender_->execute(settings);
     }
-    const bool leaves_tail = avoids_damage && !may_append() && !is_well_formed(Extent::tail);
+    const bool leaves_tail = detours.avoids_damage && !may_append() && !is_well_formed(Extent::tail);
     commit(connection_, [&] {
-        if (leaves_tail) {  // dropping it would follow its pages
-            connection_.execute(schema);
-            connection_.execute(fmt::format("ALTER TABLE tail RENAME TO lost_tail_{}", seal.commits).c_str());
+        if (leaves_tail) {
+            leave_behind("tail");
+        }
+        if (detours.renews_records) {
+            leave_behind("records");
         }
         if (!may_append()) {
             renew_tail();
@@ -227,7 +229,7 @@ void Database::fold(const WriteBatch& changes, const Seal& seal, bool avoids_dam
             }
         }
         for (const auto& [index, entry] : changes.entries) {
-            if (avoids_damage) {
+            if (detours.avoids_damage) {
                 const Bytes stored = with_checksum(entry, index);
                 connection_.query("REPLACE INTO strays VALUES (?, ?)").bind(index).bind(stored).step();
             } else {
@@ -243,6 +245,17 @@ void Database::fold(const WriteBatch& changes, const Seal& seal, bool avoids_dam
         }
         put_seal(seal);
     });
+}
+
+// Dropping it would follow its pages.
+void Database::leave_behind(std::string_view table) {
+    connection_.execute(schema);
+    const std::int64_t tables = [&] {  // only ever more, so the name is new
+        Query count = connection_.query("SELECT count(*) FROM sqlite_master");
+        return count.step() ? count.number_at(0) : 0;
+    }();
+    connection_.execute(fmt::format("ALTER TABLE {0} RENAME TO lost_{0}_{1}", table, tables).c_str());
+    connection_.execute(schema);
 }
 
 // A checkpoint may tear a sector, and then needs all its pages from the journal. An append puts only its own

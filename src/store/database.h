@@ -40,10 +40,14 @@ public:
     // Closing it will then write and remove nothing.
     void abandon() noexcept { connection_.abandon(); }
 
+    struct Detours {
+        // Entries become strays, which have a table of their own, and a damaged tail is left behind.
+        bool avoids_damage = false;
+        bool renews_records = false;  // their table is left behind, and the changes are all of them
+    };
     // These two make their changes whole or not at all, and return once they are synced. The first makes the
-    // tail void. With `avoids_damage` its entries become strays, which have a table of their own, and a
-    // damaged tail is left behind for a new one.
-    void fold(const WriteBatch& changes, const Seal& seal, bool avoids_damage);
+    // tail void.
+    void fold(const WriteBatch& changes, const Seal& seal, Detours detours);
     void append(std::size_t offset, ByteView frame);
     // A journal must begin with a fold.
     [[nodiscard]] bool may_append() const { return journal_pages_ > 0; }
@@ -55,6 +59,7 @@ public:
 private:
     void checkpoint(std::string_view statement);
     void commit(Connection& connection, const std::function<void()>& changes);
+    void leave_behind(std::string_view table);
     void renew_tail();
     void put_row(std::string_view key, ByteView stored);
 

@@ -112,7 +112,8 @@ std::optional<Seal> read_seal_copy(const fs::path& folder) {
     return SealFile{folder / seal_name}.newest();
 }
 
-Store::Store(const fs::path& folder, MeshId mesh, NodeId node, std::chrono::milliseconds patience)
+Store::Store(const fs::path& folder, MeshId mesh, NodeId node,
+             std::optional<std::chrono::milliseconds> patience)
     : folder_(usable_folder(folder)),
       lock_(folder, O_RDONLY | O_DIRECTORY),
       seal_{.mesh = mesh, .node = node} {
@@ -120,7 +121,7 @@ Store::Store(const fs::path& folder, MeshId mesh, NodeId node, std::chrono::mill
         throw InputError(fmt::format("another emberline process is using {}", folder.string()));
     }
     look_at_files();
-    outwait_damage(patience / vain_passes_max);
+    outwait_damage(patience);
     try {
         if (footing_ == Footing::unsettled) {
             attempt([&] { settle(); });
@@ -146,7 +147,8 @@ Store::~Store() {
 
 // Mending sets the old files aside, and a card that was slow to wake may have had nothing wrong with them. So
 // a failed read shows a bad sector only on a card that reads other sectors all the while.
-void Store::outwait_damage(std::chrono::milliseconds gap) {
+void Store::outwait_damage(std::optional<std::chrono::milliseconds> patience) {
+    const std::chrono::milliseconds gap = patience.value_or(std::chrono::milliseconds{}) / vain_passes_max;
     bool do_reads_fail = false;
     int passes_max = vain_passes_max;
     int passes_on_working_card = 0;
@@ -158,7 +160,7 @@ void Store::outwait_damage(std::chrono::milliseconds gap) {
                                  [&](const char* name) { return reads_to_end(folder_ / name); })) {
             spdlog::warn("reads fail in {}; waiting for the card", folder_.string());
             do_reads_fail = true;
-            passes_max *= failed_reads_patience;
+            passes_max *= patience ? failed_reads_patience : 2;  // enough to see that the card works
         }
         passes_on_working_card =
             do_reads_fail && !probe_card(folder_ / probe_name) ? passes_on_working_card + 1 : 0;
@@ -177,6 +179,7 @@ void Store::look_at_files() {
     tail_ = {};
     damage_.clear();
     write_protected_ = false;
+    mending_ = Mending::by_rebuild;
     footing_ = Footing::damaged;
     const bool card_answers = fs::is_empty(folder_) || sync_leftovers(folder_);
     const std::optional<Seal> copy = seal_copy_.emplace(folder_ / seal_name).newest();
@@ -203,6 +206,7 @@ void Store::look_at_files() {
     // The files may be sound, and mending them would then destroy them.
     write_protected_ = write_protected_ || (damage_pending_ && !card_answers);
     footing_ = damage_pending_ ? Footing::damaged : footing_;
+    mending_ = footing_ == Footing::damaged ? mending_ : Mending::by_rebuild;
 }
 
 // These two are for the constructor and destructor, or whoever holds the reader's mutex.
@@ -306,6 +310,10 @@ void Store::inspect(Database& database) {
     }
     while (const auto batch = tail_.take(ByteView{frames}.subspan(tail_.bytes()), seal_.commits + 1)) {
         remember(*batch);
+    }
+    // A journal that has lost writes may have left some of their pages in the file.
+    if (saved && (!copy || copy->commits <= seal_.commits) && writer_ && is_long()) {
+        mending_ = Mending::may_be_in_place;
     }
     if (!has_all_records) {
         damage_ = fmt::format("{} has lost some of its records", database_name);
@@ -418,7 +426,12 @@ void Store::regain_footing() {
     if (footing_ >= Footing::unsettled && fails_check()) {
         footing_ = Footing::damaged;
     }
+    if (footing_ == Footing::damaged && mending_ == Mending::may_be_in_place && writer_) {
+        mending_ = Mending::in_place;
+        footing_ = Footing::unsettled;
+    }
     if (footing_ == Footing::damaged) {
+        mending_ = Mending::by_rebuild;
         open_for_salvage();
         make_replacement();
     }
@@ -533,16 +546,22 @@ bool Store::append(const WriteBatch& batch) {
 
 void Store::fold(const WriteBatch& batch, const Seal& seal) {
     WriteBatch changes = tail_.changes();
+    const bool renews_records = mending_ == Mending::in_place;
+    if (renews_records) {
+        const Records sound = all_records();
+        changes.records = {sound.begin(), sound.end()};
+    }
     add_changes(changes, batch);
     try {
-        writer_->fold(changes, seal, false);
+        writer_->fold(changes, seal, {.renews_records = renews_records});
     } catch (const SqliteError& error) {
         if (!error.is_damage() || !is_long()) {
             throw;
         }
         spdlog::debug("writing around damage in {}: {}", database_name, error.what());
-        writer_->fold(changes, seal, true);
+        writer_->fold(changes, seal, {.avoids_damage = true, .renews_records = renews_records});
     }
+    mending_ = Mending::by_rebuild;
     const std::scoped_lock lock{reader_mutex_};
     tail_ = {};
 }

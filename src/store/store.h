@@ -29,13 +29,17 @@ class Database;
 // confirms anything. The records are read once, checked against the seal, and kept in memory.
 class Store final : public LogReader {
 public:
+    // For a store beside the node's own, which has waited for the card already and must not wait for this
+    // one.
+    static constexpr std::optional<std::chrono::milliseconds> no_patience{};
+
     // Creates the folder if need be, and holds it against other processes. Throws InputError if it is in
     // use, or belongs to another node, mesh or format. A full disk or damaged files do not stop it.
     // A write-protected folder is read as it is, and takes no write until it is opened again.
     // Files that seem damaged are read again and again for as long as `patience`, and twenty times as long
     // if reads fail. A card that still answers none then counts as write-protected.
     Store(const std::filesystem::path& folder, MeshId mesh, NodeId node,
-          std::chrono::milliseconds patience = std::chrono::seconds{3});
+          std::optional<std::chrono::milliseconds> patience = std::chrono::seconds{3});
     ~Store() override;
     Store(const Store&) = delete;
     Store& operator=(const Store&) = delete;
@@ -71,7 +75,7 @@ private:
     };
 
     void look_at_files();
-    void outwait_damage(std::chrono::milliseconds gap);
+    void outwait_damage(std::optional<std::chrono::milliseconds> patience);
     void open();
     void close();
     void open_existing();
@@ -107,6 +111,12 @@ private:
     std::optional<SealFile> seal_copy_;
     std::string damage_;
     bool damage_pending_ = false;  // no commit has yet saved the node's answer to the damage
+    // A long log whose entries are all there is not copied. Its next fold leaves the records' table behind.
+    enum class Mending : std::uint8_t {
+        by_rebuild,
+        may_be_in_place,
+        in_place
+    } mending_ = Mending::by_rebuild;
     bool write_protected_ = false;
     bool has_failed_ = false;
     Footing footing_ = Footing::damaged;

@@ -65,7 +65,8 @@ int sync_file(int descriptor) {
     if (!works) {
         return fail_with(EIO);
     }
-    return card() != nullptr ? 0 : static_cast<int>(syscall(SYS_fsync, descriptor));
+    const bool is_skipped = card() != nullptr || (disk != nullptr && disk->skips_syncs);
+    return is_skipped ? 0 : static_cast<int>(syscall(SYS_fsync, descriptor));
 }
 
 int drop_from_cache(int descriptor) {

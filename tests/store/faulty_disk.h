@@ -25,6 +25,7 @@ struct FaultyDisk {
     std::optional<Fault> fault;
     std::optional<FileId> unreadable;
     std::optional<int> syncs_until_readable;  // that file; without it, never
+    bool skips_syncs = false;                 // they succeed at once, for a test that cuts no power
     bool write_protected = false;
     bool has_no_room_for_files = false;
     bool is_out = false;  // syncs and reads fail, and no byte is harmed

@@ -240,11 +240,59 @@ TEST_F(LongRun, ALongLogLeavesADamagedTailBehindWithNoRebuild) {
     }
 }
 
-TEST_F(LongRun, OpenBugABadBitInARecordMakesAStartCopyALongLog) {
+TEST_F(LongRun, ALongLogsDamagedRecordsAreMendedWithNoRebuildWhicheverSyncFails) {
     WriteBatch first = batch_of_entries(1, long_log);
+    for (LogIndex key = 0; key < 200; ++key) {
+        first.records["bulk/" + std::to_string(key)] = entry_at(key);
+    }
     first.records["keys"] = Bytes{'r', 'e', 't', 'r', 'y'};
-    open(folder).write(first);
-    overwrite(folder / "node.db", content_of(folder / "node.db").find("retry"), "s");
+    open(image).write(first);
+    const std::size_t victim = content_of(image / "node.db").find("retry");
+    const std::vector<std::function<void()>> harms{
+        [&] { overwrite(folder / "node.db", victim, "s"); },
+        [&] { overwrite(folder / "node.db", victim / page * page, std::string(page, '\0')); },
+        [&] { fs::remove(folder / "seal"); }};
+    for (const auto& harm : harms) {
+        for (int sync = 0, was_met = 1; was_met != 0; ++sync) {
+            SCOPED_TRACE(testing::Message() << "harm " << &harm - harms.data() << ", sync " << sync);
+            copy_folder(image, folder);
+            harm();
+            Records kept;
+            {
+                Store store = open(folder);
+                const Recovered found = store.hand_over({"bulk/"});
+                ASSERT_TRUE(found.damaged);
+                kept = found.records;
+                kept["new"] = {1};
+                disk.fault = {FaultyDisk::Call::sync, sync};
+                try {
+                    store.write({.records = {{"new", kept["new"]}}});
+                } catch (const std::runtime_error&) {
+                    store.write({.records = {{"new", kept["new"]}}});
+                }
+                was_met = std::exchange(disk.fault, std::nullopt)->calls_before < 0 ? 1 : 0;
+                store.write({});
+                disk.is_dead = true;
+            }
+            disk.is_dead = false;
+            const Store store = open(folder);
+            ASSERT_EQ(store.damage(), "");
+            ASSERT_TRUE(store.recover().records == kept);
+            ASSERT_EQ(store.read_entry(long_log), entry_at(long_log));
+            ASSERT_FALSE(fs::exists(folder / "damaged-node.db"));
+        }
+    }
+}
+
+TEST_F(LongRun, OpenBugALostJournalMakesAStartCopyALongLog) {
+    open(folder).write(batch_of_entries(1, long_log));
+    {
+        Store store = open(folder);
+        store.write({});
+        disk.is_dead = true;
+    }
+    disk.is_dead = false;
+    fs::remove(folder / "node.db-wal");
     Store store = open(folder);
     ASSERT_TRUE(store.recover().damaged);
     store.write({});

@@ -406,6 +406,16 @@ TEST_F(StoreTest, AStartWaitsLongerForFailedReadsThanForWrongBytes) {
     EXPECT_LT(disk.synced.size(), 50);
 }
 
+TEST_F(StoreTest, AStoreBesideTheNodesOwnLooksOnlyAFewTimesAtABadSector) {
+    open().write(batch_of_entries(1, 10));
+    disk.unreadable = id_of_file(folder / "node.db");
+    disk.synced.clear();
+    Store store{folder, mesh, node, Store::no_patience};
+    EXPECT_LT(disk.synced.size(), 100);
+    EXPECT_NE(store.damage(), "");
+    EXPECT_NO_THROW(store.write({}));
+}
+
 TEST_F(StoreTest, ACardThatAnswersNoReadsIsNeverTakenForDamaged) {
     const FaultyDisk::Fault no_reads{.call = FaultyDisk::Call::read, .lasts = true};
     open().write(batch_of_entries(1, 1000));
@@ -588,6 +598,7 @@ TEST_F(StoreTest, ARebuildLosesNothingWhicheverSyncFails) {
 
 TEST_F(StoreTest, AKillAtAnyCallOfARebuildLosesNoEntryThatAWholeRebuildKeeps) {
     constexpr LogIndex last = 120;
+    disk.skips_syncs = true;
     const auto blank = [&](const char* name, std::size_t offset, std::size_t size) {
         return [=, this] { overwrite(folder / name, offset, std::string(size, '\0')); };
     };

@@ -169,7 +169,7 @@ WriteBatch Logbook::unsaved() const {
 }
 
 Store& Logbook::store() {
-    return store_ ? *store_ : store_.emplace(folder_, console_.mesh, console_.id);
+    return store_ ? *store_ : store_.emplace(folder_, console_.mesh, console_.id, Store::no_patience);
 }
 
 void Logbook::renew_if_removed(LogIndex last) {

@@ -244,7 +244,7 @@ WriteBatch Notebook::unsaved() const {
 }
 
 Store& Notebook::store() {
-    return store_ ? *store_ : store_.emplace(folder_, console_.mesh, console_.id);
+    return store_ ? *store_ : store_.emplace(folder_, console_.mesh, console_.id, Store::no_patience);
 }
 
 void Notebook::renew_if_removed() {
