@@ -81,7 +81,11 @@ void run_daemon(const DaemonOptions& options, const ListeningHandler& on_listeni
     folder.bundle.config.may_be_copy = may_share_nonce(options.bundle, options.data);
     folder.bundle.config.installation = installation_nonce(options.bundle, options.data);
     if (!options.modem.address.empty()) {
-        require_lasting(options.data);
+        require_lasting(options.data, "commands that were confirmed");
+        if (folder.bundle.founder_entry) {
+            require_lasting(options.bundle,
+                            "the mark that this unit has founded its mesh, and it could found a second");
+        }
     }
     const NodeConfig& config = folder.bundle.config;
     require_authority(config.credentials);

@@ -16,6 +16,7 @@
 #include "core/base/require.h"
 #include "field/migrate/former_register.h"
 #include "field/unfinished_note.h"
+#include "store/lasting.h"
 
 namespace emberline {
 namespace {
@@ -117,6 +118,7 @@ Register read_register(const std::filesystem::path& folder, const Authority& if_
 
 RegisterLock::RegisterLock(const std::filesystem::path& folder)
     : folder_(folder), lock_(folder, O_RDONLY | O_DIRECTORY) {
+    require_no_return(folder, "the register's changes");
     const auto deadline = std::chrono::steady_clock::now() + lock_patience;
     while (!lock_.try_lock()) {
         if (std::chrono::steady_clock::now() >= deadline) {

@@ -82,15 +82,32 @@ bool is_erased(const fs::path& place) {
     return type == TMPFS_MAGIC || type == RAMFS_MAGIC || name.starts_with("zram") || name.starts_with("ram");
 }
 
+fs::path nearest_folder(const fs::path& folder) {
+    fs::path place = fs::absolute(folder);
+    for (std::error_code unseen; !fs::exists(place, unseen) && place.has_relative_path();) {
+        place = place.parent_path();
+    }
+    return place;
+}
+
 }  // namespace
 
-void require_lasting(const fs::path& folder) {
-    if (is_erased(folder)) {
+bool is_kept_in_memory(const fs::path& folder) {
+    return is_erased(nearest_folder(folder));
+}
+
+void require_lasting(const fs::path& folder, std::string_view loss) {
+    if (is_kept_in_memory(folder)) {
         throw InputError(
-            fmt::format("{} is kept in memory, so a power cut would erase commands that were confirmed. Put "
-                        "the data folder "
-                        "on a card or a disk, outside any overlay that discards its writes",
-                        folder.string()));
+            fmt::format("{} is kept in memory, so a power cut would erase {}. Put it on a card or a disk, "
+                        "outside any overlay that discards its writes",
+                        folder.string(), loss));
+    }
+}
+
+void require_no_return(const fs::path& folder, std::string_view loss) {
+    if (type_of(nearest_folder(folder)) == OVERLAYFS_SUPER_MAGIC) {
+        require_lasting(folder, loss);
     }
 }
 

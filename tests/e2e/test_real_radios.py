@@ -159,6 +159,21 @@ def test_a_data_folder_that_a_power_cut_would_erase_is_refused(trio, emberline, 
     assert (node.bundle / "founder-entry").exists()
 
 
+@pytest.mark.parametrize("folder", ["bundle", "register"])
+def test_each_folder_whose_writes_must_last_is_checked(trio, emberline, tmp_path, folder):
+    node = trio.nodes[0]
+    source, arguments = {
+        "bundle": (node.bundle, ["node", "--bundle", "data", "--data", "on-card", "--radio", "udp:127.0.0.1:7400",
+                                 "--listen", "nowhere:nothing"]),
+        "register": (node.bundle.parent, ["provision", trio.folder / "nodes.csv", "--replace", str(node.id), "--out", "data"]),
+    }[folder]
+    (tmp_path / "card").mkdir()
+    script = f'mkdir data layers && mount -t tmpfs tmpfs layers && {OVERLAY} && cp -a "$0"/. data && exec "$@"'
+    result = subprocess.run(["unshare", "--map-root-user", "--mount", "sh", "-c", script, source, emberline, *arguments],
+                            cwd=tmp_path / "card", capture_output=True, text=True, timeout=60)
+    assert result.returncode == 2 and "power cut would erase" in result.stderr, result.stderr
+
+
 def test_ages_and_expiries_are_in_real_seconds(trio):
     use_udp(trio.nodes, "127.255.255.255")
     console, *relays = trio.nodes
