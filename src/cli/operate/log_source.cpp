@@ -48,14 +48,15 @@ void read_once(const NodeTarget& node, LogRange& range, bool can_wait,
         patience = answer_patience;
     }
     const ApiReply reply =
-        call_node(node.address(), {.target = target, .patience = patience}, [&](std::string_view text) {
-            const LogLine line = parse_log_line(text);
-            on_entry(line);
-            range.from = line.entry.index + 1;
-            range.after_hash = line.entry.hash;
-            range.tail.reset();
-            return !range.limit || --*range.limit > 0;
-        });
+        call_node(node.address(), {.target = target, .patience = patience, .follows = range.follow},
+                  [&](std::string_view text) {
+                      const LogLine line = parse_log_line(text);
+                      on_entry(line);
+                      range.from = line.entry.index + 1;
+                      range.after_hash = line.entry.hash;
+                      range.tail.reset();
+                      return !range.limit || --*range.limit > 0;
+                  });
     if (reply.is_refusal("other_history") || reply.is_refusal("behind_cursor")) {
         throw CommandFailure(
             ExitCode::negative,

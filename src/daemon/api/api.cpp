@@ -145,7 +145,14 @@ void Api::handle(const HttpRequest& request, const ExchangePointer& exchange) {
     refusing_bad_input(*exchange, [&] {
         std::optional<HttpResponse> answer =
             guard_request(request, host_names_, tokens_, console_page_files());
-        answer ? exchange->reply(std::move(*answer)) : route(request, exchange);
+        if (answer) {
+            return exchange->reply(std::move(*answer));
+        }
+        const bool serves = request.path == "/v1/inbox" && request.query.contains("serves");
+        exchange->claim = is_read_only(request, tokens_) ? Claim::read_token
+                          : serves                       ? Claim::actuator
+                                                         : Claim::full_token;
+        route(request, exchange);
     });
 }
 

@@ -8,8 +8,8 @@
 
 namespace emberline {
 
-// Each kind has its own places, so readers cannot keep a command out, and together they leave room for
-// status.
+// Each kind has its own places, and together they leave room for status. The read token has a place only
+// until the full one needs it, so readers cannot keep a command out.
 inline constexpr std::size_t log_readers_max = 384;
 inline constexpr std::size_t command_waiters_max = 448;
 inline constexpr std::size_t urgent_waiters_room = 8;  // further places, for urgent commands only
@@ -35,7 +35,7 @@ public:
 
     // Null, after refusing the request, if there are too many.
     Pointer add(State state, std::size_t further_places = 0) {
-        if (states_.size() >= count_max_ + further_places && !make_room()) {
+        if (states_.size() >= count_max_ + further_places && !make_room(state.exchange->claim)) {
             state.exchange->reply(error_response(
                 HttpStatus::too_many, "too_many_requests",
                 "this node already serves " + std::to_string(count_max_) + " requests like this one"));
@@ -50,13 +50,19 @@ public:
     [[nodiscard]] auto end() const { return states_.end(); }
 
 private:
-    // One that is still there resumes from its cursor.
-    bool make_room() {
-        const auto oldest = std::ranges::find_if(
+    // One that is still there resumes from its cursor, or asks again.
+    bool make_room(Claim claim) {
+        auto oldest = std::ranges::find_if(
             states_, [](const Pointer& each) { return each->exchange->may_have_left(); });
         if (oldest == states_.end()) {
-            return false;
+            oldest = std::ranges::min_element(states_, {},
+                                              [](const Pointer& each) { return each->exchange->claim; });
+            if (oldest == states_.end() || (*oldest)->exchange->claim >= claim) {
+                return false;
+            }
         }
+        (*oldest)->exchange->claim =
+            Claim::actuator;  // it leaves the list only later, and has no place to give
         (*oldest)->exchange->abort();
         return true;
     }

@@ -89,6 +89,7 @@ public:
         request_.keep_alive(false);
         request_.body() = std::move(request.body);
         request_.prepare_payload();
+        silence_max_ = request.follows ? std::nullopt : request.patience;
         if (request.patience) {
             give_up_after(*request.patience, std::move(request.more_patience));
         }
@@ -99,15 +100,25 @@ private:
     void give_up_after(std::chrono::milliseconds patience, std::function<std::chrono::milliseconds()> more) {
         timer_.expires_after(patience);
         timer_.async_wait([self = shared_from_this(), more = std::move(more)](error_code error) {
-            if (error || self->reply_.status != 0) {
+            if (error || self->timer_.expiry() > asio::steady_timer::clock_type::now()) {
                 return;
             }
-            if (more && self->socket_.is_open()) {
+            if (self->reply_.status != 0 && self->socket_.available(error) > 0) {
+                self->watch_silence();  // it was this process that stood still
+            } else if (more && self->socket_.is_open()) {
                 self->give_up_after(more(), {});
             } else {
                 self->socket_.close(error);
             }
         });
+    }
+
+    void watch_silence() {
+        if (silence_max_) {
+            give_up_after(*silence_max_, {});
+        } else {
+            timer_.expires_at(asio::steady_timer::time_point::max());
+        }
     }
 
     // A completion handler that ends the call on an error, and otherwise takes the next step.
@@ -175,6 +186,9 @@ private:
         reply_.body.append(piece_.data(), piece_.size() - parser_.get().body().size);
         const bool wanted = !on_line_ || !reply_.ok() || hand_over_lines();
         if (wanted && !parser_.is_done()) {
+            if (reply_.status != 0) {
+                watch_silence();
+            }
             read(bytes);
         } else if (!reply_.ok() && !is_a_nodes_refusal(reply_)) {
             disown();
@@ -230,6 +244,7 @@ private:
     ReplyHandler on_reply_;
     LineHandler on_line_;
     http::request<http::string_body> request_;
+    std::optional<std::chrono::milliseconds> silence_max_;
     WallTime asked_;
     std::shared_ptr<FarClock> clock_;
     boost::beast::flat_buffer input_;

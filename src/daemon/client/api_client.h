@@ -29,8 +29,10 @@ struct ApiRequest {
     std::string method = "GET";
     std::string target;  // the path and query, such as /v1/log?from=1
     std::string body;
-    std::optional<std::chrono::milliseconds> patience;         // for the answer to begin; nothing: no limit
+    // For the answer to begin, and then for each silence within it. Nothing: no limit.
+    std::optional<std::chrono::milliseconds> patience;
     std::function<std::chrono::milliseconds()> more_patience;  // asked once, when `patience` is over
+    bool follows = false;  // once its answer has begun, it may be silent for any time
 };
 
 struct ApiReply {
