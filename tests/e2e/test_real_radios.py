@@ -165,12 +165,13 @@ def test_each_folder_whose_writes_must_last_is_checked(trio, emberline, tmp_path
     source, arguments = {
         "bundle": (node.bundle, ["node", "--bundle", "data", "--data", "on-card", "--radio", "udp:127.0.0.1:7400",
                                  "--listen", "nowhere:nothing"]),
-        "register": (node.bundle.parent, ["provision", trio.folder / "nodes.csv", "--replace", str(node.id), "--out", "data"]),
+        "register": (node.bundle.parent, ["provision", trio.folder / "nodes.csv", "--replace", str(node.id),
+                                          "--out", "data"]),
     }[folder]
     (tmp_path / "card").mkdir()
     script = f'mkdir data layers && mount -t tmpfs tmpfs layers && {OVERLAY} && cp -a "$0"/. data && exec "$@"'
-    result = subprocess.run(["unshare", "--map-root-user", "--mount", "sh", "-c", script, source, emberline, *arguments],
-                            cwd=tmp_path / "card", capture_output=True, text=True, timeout=60)
+    result = subprocess.run(["unshare", "--map-root-user", "--mount", "sh", "-c", script, source, emberline,
+                             *arguments], cwd=tmp_path / "card", capture_output=True, text=True, timeout=60)
     assert result.returncode == 2 and "power cut would erase" in result.stderr, result.stderr
 
 
