@@ -105,9 +105,11 @@ void announce(const BridgePlan& plan, LogIndex from, Output& output) {
 }
 
 // Whatever else is wrong at the broker comes up again once the node is back.
-void correct_status(const Broker& broker, const Topics& topics) {
+void correct_status(const Broker& broker, const Topics& topics, std::optional<WallTime>& broker_missed) {
     try {
         visit_broker(broker, topics, Visit::correct_status);
+    } catch (const BrokerAway&) {
+        broker_missed = WallClock::now();
     } catch (const CommandFailure&) {
         return;
     }
@@ -161,6 +163,7 @@ bool attempt(const std::function<void()>& work, std::string& trouble) {
         output.note(printable(options.cursor.string()) + " is damaged, so the log is published again");
     }
     ToldAnswers answers{.open = {open_commands_path(options.cursor), disk}};
+    std::optional<WallTime> broker_missed;
     WallTime next_visit = WallClock::now();
     for (std::string told;; std::this_thread::sleep_for(reconnect_interval)) {
         std::string trouble;
@@ -172,13 +175,22 @@ bool attempt(const std::function<void()>& work, std::string& trouble) {
                 told.clear();
                 announce(plan, from, output);
             };
-            attempt([&] { BridgeSession{plan, file, answers, on_ready}.run(); }, trouble);
+            const auto run_session = [&] {
+                try {
+                    BridgeSession{plan, file, answers, on_ready}.run();
+                } catch (const BrokerAway&) {
+                    broker_missed = WallClock::now();
+                    throw;
+                }
+            };
+            plan.broker_missed = broker_missed;
+            attempt(run_session, trouble);
             if (std::string same; !was_ready && plan.takes_commands) {
                 attempt([&] { require_own_client_ids(broker, plan.topics); }, same);
             }
         } else if (const auto& cursor = file.cursor();
                    cursor && cursor->node != 0 && WallClock::now() >= next_visit) {
-            correct_status(broker, topics_of(options, cursor->node, cursor->mesh));
+            correct_status(broker, topics_of(options, cursor->node, cursor->mesh), broker_missed);
             next_visit = WallClock::now() + visit_interval;
         }
         if (std::exchange(told, trouble) != trouble) {

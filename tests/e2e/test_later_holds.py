@@ -312,12 +312,14 @@ def test_all_tries_of_a_token_have_one_deadline(site):
 
 def test_no_wrong_clock_or_count_bars_a_new_command(site):
     year_ms = 365 * 86400 * 1000
-    for wrong in {"given": span(now_ms() + year_ms, now_ms() + year_ms)}, {"given": span(now_ms(), now_ms() + year_ms)}:
-        site.base.send("open", wait="confirmed", **given_now("open", GATE, True, count=now_ms() + 10**9) | wrong)
+    for start_ms, status in (year_ms, 409), (0, 200):  # a start in the future is none, so that one is not sent
+        wrong = {"given": span(now_ms() + start_ms, now_ms() + year_ms)}
+        opening = given_now("open", GATE, True, count=now_ms() + 10**9) | wrong
+        assert site.base.submit("open", wait="confirmed", **opening).status == status
         time.sleep(1)
         site.truck.send("close", wait="confirmed", **given_now("close", GATE, count=5))
         time.sleep(1)
-    assert site.moves() == ["open", "close"] * 2
+    assert site.moves() == ["close", "open", "close"]
 
 
 def test_readings_that_are_not_this_consoles_submit_nothing(lone_console):

@@ -12,6 +12,7 @@ from test_console_page import open_page, send, tone_of_banner, try_again
 from test_console_page_faults import await_rows, boot
 from test_true_displays import TWO_CONSOLES
 from test_unit_conditions import GATE, SIREN
+from tokens import now_ms
 
 
 def stall_next_post(browser):
@@ -77,6 +78,18 @@ def test_a_retry_has_its_first_trys_deadline_whatever_the_browsers_clock_does(lo
     try_again(browser)
     await_rows(browser, ("open", "unsent"))
     assert lone_console.status()["delivered"] == 0
+
+
+@pytest.mark.parametrize("clock_step_s", [3, 600])
+def test_a_taps_span_covers_a_step_of_the_browsers_clock(lone_console, browser, clock_step_s):
+    open_page(browser, lone_console)
+    given = browser.execute_script("""return import("./page.js").then(({ moment, readingsAt }) => {
+        const [real, before] = [Date.now, readingsAt(moment())];
+        Date.now = () => real() + arguments[0] * 1000;
+        return [before, readingsAt(moment())];
+      })""", clock_step_s)
+    before, after = ([int(reading.split(".")[1]) for reading in each.split("..")] for each in given)
+    assert after[0] <= now_ms() and after[1] >= before[0] + clock_step_s * 1000 * 0.99
 
 
 def test_a_command_goes_out_though_the_page_has_the_clock_of_another_boot(lone_console, browser):

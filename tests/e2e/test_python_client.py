@@ -7,6 +7,7 @@ import socket
 import subprocess
 import sys
 import threading
+import types
 
 import pytest
 from live_mesh import eventually
@@ -53,7 +54,8 @@ def test_the_client_sends_follows_across_a_restart_and_reports(client, named_mes
 
 @pytest.mark.parametrize("answer", [
     b"", b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n", b"HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\n",
-    b"HTTP/1.0 200 OK\r\n\r\n{", b"HTTP/1.0 502 Bad Gateway\r\n\r\n<html>", b"HTTP/1.0 504 Timeout\r\n\r\n{}"])
+    b"HTTP/1.0 200 OK\r\n\r\n{", b"HTTP/1.0 502 Bad Gateway\r\n\r\n<html>", b"HTTP/1.0 504 Timeout\r\n\r\n{}",
+    b'HTTP/1.0 504 Timeout\r\n\r\n{"error": "Gateway Timeout", "message": ""}', b"HTTP/1.0 502 Bad\r\n\r\n\xe9"])
 def test_an_answer_that_is_cut_off_or_a_proxys_is_no_answer(client, tmp_path, answer):
     def answer_twice(server):
         for _ in range(2):
@@ -69,6 +71,41 @@ def test_an_answer_that_is_cut_off_or_a_proxys_is_no_answer(client, tmp_path, an
         with pytest.raises(client.NoAnswer) as failure:
             client.Node(tmp_path).send("close")
         assert failure.value.retry_key
+
+
+@pytest.fixture
+def clocks(client, monkeypatch):
+    """The client's clocks. All run with the machine's, but only one that counts sleep gains `slept_s`."""
+    real = client.time
+    fake = types.SimpleNamespace(
+        slept_s=0, sleep=real.sleep, monotonic_ns=real.monotonic_ns, CLOCK_BOOTTIME=7, CLOCK_MONOTONIC_RAW=4,
+        clock_gettime_ns=lambda _: real.clock_gettime_ns(real.CLOCK_BOOTTIME) + fake.slept_s * 10**9)
+    monkeypatch.setattr(client, "time", fake)
+    return fake
+
+
+@pytest.mark.parametrize("platform, slept_s", [("linux", 3600), ("darwin", 3600), ("win32", 3600), ("linux", -3600)])
+def test_a_retry_after_a_sleep_or_by_a_clock_that_went_back_is_not_sent(client, clocks, lone_console, tmp_path,
+                                                                        monkeypatch, platform, slept_s):
+    away, console = client.Node(tmp_path / "nowhere"), client.Node(lone_console.data)
+    monkeypatch.setattr(client, "sys", types.SimpleNamespace(platform=platform))
+    with pytest.raises(client.NoAnswer) as failure:
+        away.send("open", to=1)
+    clocks.slept_s = slept_s
+    with pytest.raises(client.Refused) as retry:
+        console.send("open", to=1, retry_key=failure.value.retry_key)
+    assert retry.value.error in ("unsent", "in_doubt")
+    assert console.send("close", to=1).index == 1
+
+
+def test_a_follower_that_was_busy_gets_no_expired_entry_as_live(client, lone_console):
+    lone_console.mesh.send_until_live_at(lone_console)
+    first = lone_console.send("close", targets=1, wait="delivered")
+    inbox = client.Node(lone_console.data).inbox(follow=True)
+    assert next(entry for entry in inbox if entry.index == first["index"])
+    stale = lone_console.send("open", targets=1, expiry_s=20, wait="delivered")
+    eventually(lambda: lone_console.log(stale["index"])[-1]["expiry"] == "expired")
+    assert next(inbox).expiry == "expired"
 
 
 def test_the_client_sends_no_token_to_another_machine_in_the_clear(client, monkeypatch):

@@ -3,6 +3,7 @@
 #include "cli/bridge/cursor_file.h"
 #include "cli/bridge/mqtt_client.h"
 #include "daemon/client/api_client.h"
+#include "modem/wall_clock.h"
 
 namespace emberline {
 
@@ -27,6 +28,7 @@ struct BridgePlan {
     LogIndex nodes_first_index = 1;
     bool takes_commands = false;
     int slowdown = 1;
+    std::optional<WallTime> broker_missed;  // when this bridge last failed to reach it
 };
 
 }  // namespace emberline

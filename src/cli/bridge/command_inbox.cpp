@@ -38,6 +38,7 @@ void CommandInbox::start(const Mark& held, const RetainedCursor& published) {
     mark_ = {.boot = this_boot(), .refusals = held.refusals, .retell_from = held.retell_from};
     published_ = published;
     is_suspect_ = held.refusals != file_.cursor().value().refusals;
+    order_.missed = plan_.broker_missed;
     order_.name = static_cast<std::uint32_t>(fresh_number());
     if (held.boot == this_boot() && held.drained_ms >= 0 && held.drained_ms <= began_.boot_ms) {
         note_drain(held.drained_ms.value());

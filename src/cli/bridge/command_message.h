@@ -20,19 +20,23 @@ struct Answer {
     bool is_nodes_refusal = false;  // of which it keeps no record, so it might take the same message later
 };
 
-// The broker is a giver, which counts commands as they come.
-struct BrokerOrder {
-    // The option `giver`. A command that was held up on its way to the broker gets none.
-    [[nodiscard]] std::string option_for(const Given& given);
-
-    std::uint32_t name = 0;
-    std::optional<WallTime> came_after;  // whatever comes next reached the broker after that
-    RisingCount count;
-};
-
 struct Submit {
     ApiRequest request;
     Given given;
+    bool has_own_time = false;  // its sender has said how long after its reading it gave it
+    bool is_token = false;
+};
+
+// The broker is a giver, which counts commands as they come.
+struct BrokerOrder {
+    // The option `giver`. A command that may have been held up on its way to the broker gets none.
+    [[nodiscard]] std::string option_for(const Submit& submit);
+
+    std::uint32_t name = 0;
+    std::optional<WallTime> came_after;  // whatever comes next reached the broker after that
+    // The broker was away then. Its senders hold their messages meanwhile, and come back in any order.
+    std::optional<WallTime> missed;
+    RisingCount count;
 };
 
 // What an MQTT message asks for. Throws InputError.

@@ -32,22 +32,6 @@ using Tcp = asio::ip::tcp;
 constexpr std::size_t read_bytes = 16 * 1024;
 constexpr std::chrono::milliseconds clock_doubt_max{500};
 
-// A proxy in between answers for a node that it has lost, and knows nothing of the request's fate.
-bool is_a_nodes_refusal(const ApiReply& reply) {
-    const auto is_code = [](const nlohmann::json& text) {
-        return text.is_string() && std::ranges::all_of(text.get<std::string>(), [](char each) {
-                   return each == '_' || (each >= 'a' && each <= 'z');
-               });
-    };
-    const auto answer = nlohmann::json::parse(reply.body, nullptr, false);
-    if (!answer.contains("error") || !answer.contains("message")) {
-        return false;
-    }
-    return answer.contains("ticket") ||
-           reply.status < static_cast<unsigned>(http::status::internal_server_error) ||
-           (reply.status == static_cast<unsigned>(HttpStatus::unavailable) && is_code(answer.at("error")));
-}
-
 std::shared_ptr<asio::ssl::context> context_trusting(const std::string& certificate) {
     auto context = std::make_shared<asio::ssl::context>(asio::ssl::context::tls_client);
     context->set_options(asio::ssl::context::no_tlsv1 | asio::ssl::context::no_tlsv1_1);
@@ -175,11 +159,16 @@ private:
     void take_piece(const std::size_t& bytes) {
         if (parser_.is_header_done()) {
             reply_.status = parser_.get().result_int();
+            // A proxy answers for a node that it has lost, and knows nothing of the request's fate.
+            const std::optional<BootReading> reading = parse_reading(parser_.get()[clock_header]);
             const std::string_view type = parser_.get()[http::field::content_type];
-            if (!type.starts_with(json_type) && !type.starts_with(json_lines_type)) {
+            const bool is_plain_read = request_.method() == http::verb::get &&
+                                       reply_.status == static_cast<unsigned>(HttpStatus::ok) &&
+                                       (type.starts_with(json_type) || type.starts_with(json_lines_type));
+            if (!reading && !is_plain_read) {
                 return disown();
             }
-            if (const auto reading = clock_ ? parse_reading(parser_.get()[clock_header]) : std::nullopt) {
+            if (reading && clock_) {
                 std::exchange(clock_, nullptr)->hear(*reading, asked_, WallClock::now());
             }
         }
@@ -190,8 +179,6 @@ private:
                 watch_silence();
             }
             read(bytes);
-        } else if (!reply_.ok() && !is_a_nodes_refusal(reply_)) {
-            disown();
         } else {
             finish();
         }
@@ -221,9 +208,9 @@ private:
     }
 
     void disown() {
-        reply_.failure =
-            fmt::format("no answer from the node at {}: something else answered, with HTTP status {}", url_,
-                        reply_.status);
+        reply_.failure = fmt::format(
+            "no answer from the node at {}: something else answered, with HTTP status {} and no header {}",
+            url_, reply_.status, clock_header);
         finish();
     }
 

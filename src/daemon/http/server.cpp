@@ -53,7 +53,12 @@ void HttpServer::keep_looking() {
         std::ranges::for_each(service_->inlets, [&](Inlet* inlet) { visit(*inlet); });
     };
     const WallTime looked = WallClock::now();
-    for_each_inlet([](Inlet& inlet) { inlet.seems_empty = inlet.is_empty(); });
+    for_each_inlet([](Inlet& inlet) {
+        inlet.seems_empty = inlet.is_empty();
+        if (!inlet.seems_empty && inlet.begun_by <= inlet.empty_at) {
+            inlet.begun_by = WallClock::now();
+        }
+    });
     boost::asio::post(acceptor_.get_executor(), [for_each_inlet, looked] {
         for_each_inlet([&](Inlet& inlet) {
             if (inlet.seems_empty && inlet.is_empty()) {

@@ -22,6 +22,7 @@ public:
     }
 
     WallTime empty_at = WallClock::now();  // whatever it has, or gets, came later
+    WallTime begun_by;                     // if that is later: a look found the first of it then
     bool seems_empty = false;              // at the last look
 };
 

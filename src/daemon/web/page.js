@@ -1,6 +1,9 @@
 // What all parts of the page share. Whatever comes from the node enters the page as text, never as markup.
 
 const PATIENCE_MS = 8000; // a console that is behind holds a conditional command for up to 5 s
+const CLOCKS_APART_MS = 100;
+const DRIFT = 0.001;
+const FAR_AHEAD_MS = 1e10; // the node then takes the arrival for the end
 
 export const byId = (id) => document.getElementById(id);
 
@@ -12,40 +15,64 @@ export class Refusal extends Error {
   }
 }
 
-let clock = null; // the node's, as it read between two times of this browser's
+let clock = null; // the node's, as it read between two moments of this browser's
 
-// Between which readings of the node's clock a moment lay, as the option `given` has it. Two clocks drift apart.
+// The time of day can be set, and the page's own clock can stand while a phone sleeps. So a moment has both.
+export const moment = () => ({ day: Date.now(), own: performance.now(), page: performance.timeOrigin });
+
+// The least and the most time from one moment to another, in either order. A day that was set back hides any sleep.
+function timeBetween(from, to) {
+  const [day, own] = [to.day - from.day, to.own - from.own];
+  if (from.page !== to.page) {
+    return to.page === performance.timeOrigin ? [0, Infinity] : [-Infinity, 0];
+  }
+  const far = Math.sign(own) * (day - own) < -CLOCKS_APART_MS ? Math.sign(own) * Infinity : day;
+  const [least, most] = [Math.min(own, far), Math.max(own, far)];
+  return [least - Math.abs(least) * DRIFT, most + Math.abs(most) * DRIFT];
+}
+
+// Between which readings of the node's clock a moment lay, as the option `given` has it.
 export function readingsAt(time) {
-  const { boot, ms, askedAt, answeredAt } = clock;
-  const earliest = Math.floor(ms + (time - answeredAt) - Math.abs(time - answeredAt) / 1000);
-  const latest = Math.ceil(ms + 1 + (time - askedAt) + Math.abs(time - askedAt) / 1000);
-  return `${boot}.${earliest}..${boot}.${latest}`;
+  const { boot, ms, asked, answered } = clock;
+  const earliest = Math.floor(ms + timeBetween(answered, time)[0]);
+  const latest = Math.ceil(ms + 1 + Math.min(timeBetween(asked, time)[1], FAR_AHEAD_MS));
+  return `${Number.isFinite(earliest) ? `${boot}.${earliest}` : ""}..${boot}.${latest}`;
+}
+
+// Whether this browser has slept, or had its clock set, since it read the node's.
+export function hasLostTime() {
+  const [least, most] = timeBetween(clock.asked, moment());
+  return most * (1 - 2 * DRIFT) - least > CLOCKS_APART_MS;
 }
 
 export const isOfThisBoot = (readings) => Boolean(readings?.startsWith(`${clock.boot}.`));
 
 // The status comes often and quickly, so it gives the closest reading.
-function readClock(path, response, askedAt) {
-  const [boot, ms] = response.headers?.get("Emberline-Clock")?.split(".") || [];
-  if (boot && (path === "v1/status" || boot !== clock?.boot) && askedAt <= Date.now()) {
-    clock = { boot, ms: Number(ms), askedAt, answeredAt: Date.now() };
+function readClock(path, reading, asked) {
+  const [boot, ms] = reading.split(".");
+  if (path === "v1/status" || boot !== clock?.boot) {
+    clock = { boot, ms: Number(ms), asked, answered: moment() };
   }
 }
 
 // Gives the answer's lines, parsed.
 export async function call(path, options = {}, patienceMs = PATIENCE_MS) {
-  const askedAt = Date.now();
+  const asked = moment();
   const response = await fetch(path, {
     ...options,
     headers: { Authorization: `Bearer ${sessionStorage.getItem("token")}`, "Emberline-Page": location.origin },
     signal: AbortSignal.timeout(patienceMs),
   });
-  readClock(path, response, askedAt);
+  // A proxy answers for a node that it has lost, and knows nothing of the request's fate.
+  const reading = response.headers?.get("Emberline-Clock");
+  if (reading) {
+    readClock(path, reading, asked);
+  } else if (!response.ok || options.method === "POST") {
+    throw new Error(response.statusText);
+  }
   const lines = (await response.text()).split("\n").filter(Boolean).map((line) => JSON.parse(line));
   if (!response.ok) {
-    // A proxy answers for a node that it has lost, and knows nothing of the request's fate.
-    const isNodes = lines[0].ticket || (/^[a-z_]+$/.test(lines[0].error || "") && (response.status < 500 || response.status === 503));
-    throw isNodes ? new Refusal(response.status, lines[0]) : new Error(response.statusText);
+    throw new Refusal(response.status, lines[0]);
   }
   return lines;
 }

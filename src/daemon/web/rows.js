@@ -3,7 +3,7 @@
 // A row is one command for ever. It has a `press` if it was sent from this page, and a `command` once the
 // console has told of it. If the console then loses it, the row keeps its last state, and `isLost`.
 
-import { Refusal, call, isOfThisBoot, readingsAt } from "./page.js";
+import { Refusal, call, hasLostTime, isOfThisBoot, moment, readingsAt } from "./page.js";
 
 export const NEWEST_SHOWN = 20;
 export const OLDER_SHOWN = 100;
@@ -79,13 +79,16 @@ function newKey(query, text) {
 }
 
 // While the console runs on, all tries have the first one's readings, whatever is done to this browser's clock.
-// After that it takes that clock to convert them, and one that has gone back gives no start.
+// After that it takes this page's clocks to convert them, so after a reload too there is no start.
 function givenOf(press) {
   if (!isOfThisBoot(press.given)) {
-    press.given = press.time <= Date.now() ? readingsAt(press.time) : null;
+    press.given = press.moment ? readingsAt(press.moment) : null;
   }
   return press.given ? `&given=${press.given}` : "";
 }
+
+// Just after a sleep, a span by the last reading would cover all of that sleep.
+const readClockIfLost = async () => hasLostTime() && call("v1/status").then(() => true, () => false);
 
 // Gives the console's reason if it refused this try. With no answer, the row stays as it is.
 async function post(row, isFirstTry) {
@@ -94,6 +97,9 @@ async function post(row, isFirstTry) {
   let command = null;
   inFlight.add(row);
   try {
+    if (isFirstTry && await readClockIfLost()) {
+      row.press.given = null;
+    }
     [command] = await send().catch((error) => (error.answer?.error === "other_clock" ? send() : Promise.reject(error)));
   } catch (error) {
     if (error instanceof Refusal && !error.answer.ticket) {
@@ -112,7 +118,9 @@ async function post(row, isFirstTry) {
 // Asks for a job whose commands the console makes. Gives its answer, or throws words for the crew.
 export async function askForJob(path, options) {
   const { clock, ms } = readKeyClock();
-  const query = new URLSearchParams({ ...options, given: readingsAt(Date.now()), giver: `${clock}.${ms}` });
+  const pressed = moment();
+  await readClockIfLost();
+  const query = new URLSearchParams({ ...options, given: readingsAt(pressed), giver: `${clock}.${ms}` });
   try {
     return (await call(`${path}?${query}`, { method: "POST" }, JOB_PATIENCE_MS))[0];
   } catch (error) {
@@ -122,7 +130,7 @@ export async function askForJob(path, options) {
 
 // Every press is a new command. Gives the reason if it was refused, and then leaves no row.
 export async function sendNew(query, text) {
-  const row = { press: { key: newKey(query, text), query: String(query), text, time: Date.now() } };
+  const row = { press: { key: newKey(query, text), query: String(query), text, time: Date.now(), moment: moment() } };
   rows.unshift(row);
   givenOf(row.press);
   keepRows();
