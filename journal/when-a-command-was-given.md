@@ -20,3 +20,19 @@ An urgent command must reach the log if an older one for its target does. The ha
 | Mark the urgent one on disk as the older one is accepted, and index the open ones by topic and target | Chosen. It is one pass over the book, and one more write for a command that crosses another. |
 
 A command's record has an optional tail for the mark and for its span. Records of 4.0.0 lack it and read as before, and 4.0.0 passes over it, so the disk format keeps its number.
+
+## The saved span
+
+Counting back at stamping stops at a restart or a break, so the span grew over all that the console had missed, and an urgent "open" won that doubt. The console now saves the span as it takes the command.
+
+| option | outcome |
+| --- | --- |
+| Believe the saved start and end | A model refutes both: the order may have leapt to another clock unseen, or lost a power cut's time. |
+| Believe them as far as the order kept to the saved clock | True, but any linked console's return ends that. |
+| Also let a clock that links or bridges join to it only widen the span, and use it in the same boot too | Chosen. |
+
+A step of mesh time moves the saved end by its size, since it may make up for a pause. A console that is paused, takes a command and restarts before it hears one frame still saves too early an end. That is a part of `paused-clock-order`.
+
+## A follower's stale lines
+
+A clock reading on each line would let any client work out the wait, but changes every line of the log. The Python client instead reads a line again if it may have waited, which needs only its own clock, and also drops a command that was superseded meanwhile.

@@ -4,3 +4,6 @@
 | --- | --- | --- | --- |
 | `Givers::check_queues` in the fault search | An urgent command must not expire while an older one of its *topic* is `queued`. | It must not expire while an older one of its topic and *for one of its gates* is `queued` or `pending`, or has been accepted while it waited. | A command for another gate undoes nothing, and staying for it was itself a bug ([young-close-read-expired](../bugs/young-close-read-expired.md)). For a shared gate it asks more: the old form passed over a `pending` or accepted "open". |
 | `Giving.AnUrgentCommandOutstaysItsExpiry…` | The entry has no time left. | It has no expiry. | The old expectation was the bug ([two-closes-left-a-gate-open](../bugs/two-closes-left-a-gate-open.md)). A routine try that stays must still have no time left, in `AKeyedTryThatAnUrgentCommandUndoes…`. |
+| `test_no_wrong_clock_or_count_bars_a_new_command` | An "open" whose `given` starts a year ahead is carried out, and a later "close" too. | That "open" is refused. One that only *ends* a year ahead is carried out. Both times the "close" is. | Counting a start in the future as now was the bug ([phone-clock-step-opened-a-gate](../bugs/phone-clock-step-opened-a-gate.md)). The point of the test, that neither bars a new command, is checked as before. |
+| `OpenBug.ACommandsAgeCountsAPause…` | Expected to fail. | `SavedSpan.ACommandsAgeCountsAPause…`, which must pass. | It is the same story. |
+| `Endings` of release 3.0.0 | Deleted with its code. | Ported, less the state `cancelled` and the keys of 2.0.0. | That state is gone. Those keys are the known issue `former-keys`. |

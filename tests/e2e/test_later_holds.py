@@ -322,6 +322,15 @@ def test_no_wrong_clock_or_count_bars_a_new_command(site):
     assert site.moves() == ["close", "open", "close"]
 
 
+def test_a_retry_at_another_console_tells_the_first_trys_time(site):
+    options = given_now("close", GATE) | {"expiry_s": "never"}
+    first = site.base.send("close", wait="confirmed", **options)
+    site.truck.log(first["index"])
+    time.sleep(5)
+    before = site.truck.send("close", targets=GATE, wait="queued")
+    assert site.truck.send("close", **options)["time"] < before["time"]
+
+
 def test_readings_that_are_not_this_consoles_submit_nothing(lone_console):
     assert lone_console.submit("open", targets=1, given="another.5..another.6").refusal == (409, "other_clock")
     for wrong in "", "5", "..", span(6, 5), span(5, 6) + "x", "another.5" + span(None, 6), span(0, 10**30):

@@ -188,7 +188,7 @@ const CommandTotals& CommandRoutes::totals() {
 
 Document CommandRoutes::document_of(const CommandReport& report) const {
     const CommandUpdate& progress = report.progress;
-    std::optional<DayTime> time = stats_.submitted(progress.ticket);
+    std::optional<DayTime> time = progress.is_repeat ? std::nullopt : stats_.submitted(progress.ticket);
     if (!time && progress.index && progress.stamp) {
         // Only the entry tells how far its stamp lay ahead, and a late start may have skipped it.
         const Entry entry = host_.unchecked_entry(*progress.index)

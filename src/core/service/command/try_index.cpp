@@ -85,15 +85,23 @@ LogIndex TryIndex::dropped_through() const {
     return volumes_.empty() || volumes_.front().number == 0 ? 0 : volumes_.front().first;
 }
 
-std::vector<LogIndex> TryIndex::find(std::uint64_t hash, LogIndex end) const {
-    std::vector<LogIndex> found;
+std::vector<std::uint32_t> TryIndex::words_of(std::uint64_t hash) const {
+    std::vector<std::uint32_t> words;
     for (const Volume& volume : volumes_) {
         for (auto key = std::ranges::lower_bound(volume.keys, hash << half_bits);
              key != volume.keys.end() && *key >> half_bits == lowest_bits(hash, half_bits); ++key) {
-            const LogIndex back = lowest_bits(end - *key, half_bits);
-            if (back > 0 && back < end && back <= tries_last_entries) {
-                found.push_back(end - back);
-            }
+            words.push_back(static_cast<std::uint32_t>(*key));
+        }
+    }
+    return words;
+}
+
+std::vector<LogIndex> TryIndex::find(std::uint64_t hash, LogIndex end) const {
+    std::vector<LogIndex> found;
+    for (const std::uint32_t word : words_of(hash)) {
+        const LogIndex back = lowest_bits(end - word, half_bits);
+        if (back > 0 && back < end && back <= tries_last_entries) {
+            found.push_back(end - back);
         }
     }
     std::ranges::sort(found);

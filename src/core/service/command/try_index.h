@@ -18,6 +18,8 @@ public:
     TryIndex(const Records& records, WriteQueue& writes, std::string_view prefix = try_page_prefix);
 
     void add(std::uint64_t hash, LogIndex index);
+    // The low halves of all that were added with that hash.
+    [[nodiscard]] std::vector<std::uint32_t> words_of(std::uint64_t hash) const;
     // Rising, and among the `tries_last_entries` before `end`.
     [[nodiscard]] std::vector<LogIndex> find(std::uint64_t hash, LogIndex end) const;
     // The last of all before `end`, or 0.

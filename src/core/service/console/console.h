@@ -38,7 +38,8 @@ public:
 
 private:
     [[nodiscard]] bool has_other_condition(const Submission& retry, const EarlierTry& earlier) const;
-    [[nodiscard]] std::optional<SubmitResult> answer_retry(Instant now, const Submission& submission);
+    [[nodiscard]] std::optional<SubmitResult> answer_retry(Instant now, const Submission& submission,
+                                                           bool may_send);
     [[nodiscard]] std::optional<SubmitResult> check(const Submission& submission) const;
     [[nodiscard]] BookedCommand* command_stamped(const Entry& entry) const;
     void note_unbooked(const Entry& entry);

@@ -24,9 +24,9 @@ void write_words(BitWriter& out, const Submission& submission) {
         out, plain_name(submission.former_subject.empty() ? submission.subject : submission.former_subject));
 }
 
-void write_address(BitWriter& out, const Submission& submission) {
-    out.bits(submission.names_typed, hash_bits);
-    if (submission.zone.empty() && submission.names_typed == 0) {
+void write_address(BitWriter& out, const Submission& submission, std::uint64_t names_typed) {
+    out.bits(names_typed, hash_bits);
+    if (submission.zone.empty() && names_typed == 0) {
         for (const NodeId target : submission.targets) {
             out.bits(static_cast<std::uint64_t>(target), node_bits);
         }
@@ -76,7 +76,7 @@ TryTag tag_of_format_4(const Submission& submission, NodeId console, Ticket tick
     out.number(submission.retry_key.empty() ? ticket : 0);
     out.bits(static_cast<std::uint64_t>(is_uuid(submission.retry_key) ? no_node : console), node_bits);
     write_words(out, submission);
-    write_address(out, submission);
+    write_address(out, submission, submission.names_typed);
     return {lowest_bits(XXH3_64bits(out.bytes().data(), out.bytes().size()), retry_tag_bits_max)};
 }
 
@@ -95,6 +95,24 @@ bool is_same_command(const Submission& first, const Submission& retry) {
         (first.targets == retry.targets && (!retry.targets.empty() || is_broadcast(retry)));
     return typed(first) == typed(retry) && is_same_name(first.zone, retry.zone) &&
            is_same_name(first.subject, retry.subject) && (!first.zone.empty() || has_same_units);
+}
+
+std::vector<std::uint64_t> hashes_of(const Submission& submission) {
+    std::vector<std::uint64_t> names;
+    const auto add = [&](std::uint64_t names_typed) {
+        BitWriter out;
+        write_text(out, plain_key(submission.retry_key));
+        write_words(out, submission);
+        write_address(out, submission, names_typed);
+        names.push_back(XXH3_64bits(out.bytes().data(), out.bytes().size()));
+    };
+    if (goes_by_names(submission)) {
+        add(submission.names_typed);
+    }
+    if (!goes_by_names(submission) || !submission.targets.empty()) {
+        add(0);
+    }
+    return names;
 }
 
 bool has_condition_read_anew(const Submission& first, const Submission& retry) {

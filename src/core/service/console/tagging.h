@@ -25,6 +25,8 @@ namespace emberline {
 }
 // Whether both ask for the same. What the roster made of it may have changed in between.
 [[nodiscard]] bool is_same_command(const Submission& first, const Submission& retry);
+// Two submissions with a key share one of these if they are the same command.
+[[nodiscard]] std::vector<std::uint64_t> hashes_of(const Submission& submission);
 // They would, but for the indexes of their conditions.
 [[nodiscard]] bool has_condition_read_anew(const Submission& first, const Submission& retry);
 // Whether the submission could have become this entry, whatever its tag.

@@ -14,9 +14,8 @@ namespace emberline {
 
 namespace {
 
-constexpr std::array unused_prefixes{"console/keys/",    "console/logged/", "console/overtaken/",
-                                     "console/endings/", "order/go-on-",    "order/dead-end",
-                                     "authority/history"};
+constexpr std::array unused_prefixes{"console/keys/", "console/logged/", "console/overtaken/",
+                                     "order/go-on-",  "order/dead-end",  "authority/history"};
 
 // Sequences that cannot be. Each stands before a part of its format.
 constexpr std::uint64_t format_4_mark = ticket_max + 1;
@@ -206,6 +205,20 @@ Recovered upgrade_records(Recovered found, NodeId self,
         found.records.erase(first, past);
     }
     return found;
+}
+
+bool ends_with_former_entry(const OwnLog& log) {
+    constexpr LogIndex looks_max = 256;
+    const LogIndex last = log.state.judged.index;
+    const LogIndex before = std::max({log.inherited, log.state.base.index, last - std::min(last, looks_max)});
+    for (LogIndex index = last; index > before; --index) {
+        const std::optional<StoredEntry> stored = log.read(index);
+        if (const Entry entry = stored ? open_entry(index, *stored) : Entry{};
+            entry.zone || !entry.targets.empty()) {
+            return !entry.span;
+        }
+    }
+    return false;
 }
 
 bool may_undo_former_entry(const CommandRecord& command, NodeId self, const OwnLog& log) {

@@ -13,5 +13,7 @@ namespace emberline {
 // Those formats' entries have no span, and supersede nothing. So a command of theirs must not follow one that
 // another console has sent to its targets since it was given. An entry that this console lacks may be one.
 [[nodiscard]] bool may_undo_former_entry(const CommandRecord& command, NodeId self, const OwnLog& log);
+// Whether the last entry that had targets is of those formats. It looks only a short way back.
+[[nodiscard]] bool ends_with_former_entry(const OwnLog& log);
 
 }  // namespace emberline

@@ -160,6 +160,23 @@ TEST_F(FormerRecord, AQueuedCommandEndsIfAnotherConsoleHasSinceCommandedItsTarge
     }
 }
 
+TEST_F(FormerRecord, SoDoesOneThatAConsoleTookWhichWasUpgradedBeforeTheOthers) {
+    const auto log_close = [&](Stamp stamp) {
+        const Draft draft = seal({.payload = bytes_of("close"), .targets = {gate}});
+        rig.deliver({.console = NodeId{2}, .stamp = stamp, .kind = draft.kind, .body = draft.body});
+    };
+    log_close(900);
+    rig.committed_start = 1000;
+    const Ticket opening = rig.submit(of_topic("gate", lasting("open", {gate})));
+    const Ticket other = rig.submit(of_topic("gate", lasting("open", {siren})));
+    rig.log.tip.index = 2;
+    rig.admit();
+    EXPECT_FALSE(rig.queue().has_next()) << "it has yet to read the log";
+    log_close(1001);
+    rig.stamp();
+    EXPECT_EQ(std::pair(rig.state(opening), rig.state(other)), std::pair(unsent, pending));
+}
+
 TEST_F(FormerRecord, EndingsAndReceiptsStay) {
     boot_with(from_hex(cancelled_one));
     EXPECT_EQ(rig.state(ticket), expired);
