@@ -79,7 +79,7 @@ def clocks(client, monkeypatch):
     real = client.time
     fake = types.SimpleNamespace(
         slept_s=0, sleep=real.sleep, monotonic_ns=real.monotonic_ns, CLOCK_BOOTTIME=7, CLOCK_MONOTONIC_RAW=4,
-        clock_gettime_ns=lambda _: real.clock_gettime_ns(real.CLOCK_BOOTTIME) + fake.slept_s * 10**9)
+        clock_gettime_ns=lambda _: real.clock_gettime_ns(real.CLOCK_BOOTTIME) + (86400 + fake.slept_s) * 10**9)
     monkeypatch.setattr(client, "time", fake)
     return fake
 

@@ -98,7 +98,7 @@ async function post(row, isFirstTry) {
   inFlight.add(row);
   try {
     if (isFirstTry && await readClockIfLost()) {
-      row.press.given = null;
+      Object.assign(row.press, { given: null });
     }
     [command] = await send().catch((error) => (error.answer?.error === "other_clock" ? send() : Promise.reject(error)));
   } catch (error) {
