@@ -100,6 +100,7 @@ paths:
         - $ref: "#/components/parameters/after"
         - {name: follow, in: query, schema: {type: boolean}, description: "Wait for further entries."}
         - {name: serves, in: query, schema: {type: string}, description: "The one topic that this reader carries out, which is then ready for 15 s. Without it, all are, and for as long as it follows. It filters nothing."}
+        - {name: superseded, in: query, schema: {type: boolean}, description: "Also give the superseded commands that may be a safe action, which have `counts_if_safe`."}
         - $ref: "#/components/parameters/stale"
       responses:
         "200":
@@ -716,6 +717,7 @@ components:
         name: {type: string}
         reason: {type: string}
         stands_by: {type: boolean, description: "By the roster's kinds, this member of a zone owes no report."}
+        may_still_act: {type: boolean, description: "It is `cancelled`, but may be this unit's safe action, and the unit has yet to say whether it has carried it out."}
 
     Command:
       type: object
@@ -731,7 +733,7 @@ components:
         stamp: {type: integer, format: int64, nullable: true}
         verdict: {type: string, nullable: true, enum: [applies, overridden, unknown, forged, null], description: "Null until `index` is known, and if it has no condition and nothing is known against it. Forged if this console was revoked first."}
         repeat: {type: boolean, nullable: true, description: "Another try is the one in the log, and this tells of that one. Null until the console has the log before its entry."}
-        superseded_at: {type: array, nullable: true, items: {type: integer}, description: "The targets that owe a report, and at which another command holds instead. Null until this console knows of one, or that there is none."}
+        superseded_at: {type: array, nullable: true, items: {type: integer}, description: "The targets that owe a report, and at which another command holds instead, less those that have carried it out all the same. Null until this console knows of one, or that there is none."}
         superseded_by: {type: array, items: {type: integer, format: int64}, description: The indexes of those commands.}
         may_be_superseded: {type: boolean, description: "This console lacks entries, so it cannot tell for every target, and `superseded_at` may grow."}
         confirmed: {type: boolean}
@@ -824,7 +826,8 @@ components:
         before_installation: {type: boolean, description: "It is older than this node's data folder, or may be."}
         own_name: {type: string, nullable: true, description: "If this unit is a target: the name that it had at that index."}
         reported: {type: string, enum: [done, failed], description: "What this unit has reported of it, if that is among its last 256 reports."}
-        came_in_time: {type: boolean, description: "If this unit is a target: it has an expiry, which had not surely passed when it was delivered here. The node keeps the last 256."}
+        came_in_time: {type: boolean, nullable: true, description: "If this unit is a target: it has an expiry, which had not surely passed when it was delivered here. The node keeps the last 256, and gives null for an older one."}
+        counts_if_safe: {type: boolean, description: "Only if it is superseded at this unit, and may be a safe action. True if it is proven and of this incident, so the unit may carry it out unless it carries out a later command. Report it either way."}
         vs_installation: {type: string, enum: [before, after, unknown], description: "Which of the two the node can prove. It proves `before` only until its folder's first restart."}
         age_min_s: {type: number, description: "It is at least this old."}
         age_max_s: {type: number, nullable: true, description: "It is at most this old; null if there is no bound. Unlike `age_s`, it outlasts a restart."}
@@ -956,6 +959,7 @@ components:
         mesh_time: {type: integer, format: int64, nullable: true, description: "The present, on the scale of entries' stamps; null until the node can trust it."}
         stamp_s: {type: number, description: "The seconds in one step of a stamp."}
         installed: {type: integer, format: int64, nullable: true, description: "When its data folder began, at the latest, on that scale; null until the node knows."}
+        generation: {type: integer, description: "Of its bundle. It rises each time the unit with this id is replaced."}
         inherited: {type: integer, format: int64, description: "The entries through this index, and their stamps, are of the mesh that this one succeeds."}
         twins: {type: array, items: {type: integer}, description: "The ids that two running units have."}
         disputed: {type: array, items: {type: integer}, description: "The ids that have been installed twice, and so confirm nothing."}

@@ -20,6 +20,7 @@ namespace {
 
 using Seconds = std::chrono::duration<double>;
 
+constexpr std::chrono::seconds event_patience{5};
 constexpr Seconds retry_interval{1};
 constexpr double day_s = 86400;
 constexpr double event_timeout_s = 3600;
@@ -88,8 +89,8 @@ void await_command(const NodeTarget& node, const act::Topic& topic, const std::s
     bool is_refused = false;
     start_call(
         context, node.address(),
-        {.target = fmt::format("/v1/inbox?follow&serves={}&after={}", url_encoded(topic.word()),
-                               url_encoded(after))},
+        {.target = fmt::format("/v1/inbox?follow&superseded=true&serves={}&after={}",
+                               url_encoded(topic.word()), url_encoded(after))},
         [&](const ApiReply& reply) { is_refused = !reply.ok(); }, [](std::string_view) { return false; });
     context.run_for(std::chrono::ceil<std::chrono::milliseconds>(most));
     if (is_refused) {
@@ -127,10 +128,12 @@ void await_command(const NodeTarget& node, const act::Topic& topic, const std::s
     };
     const auto raise_event = [&](const std::string& text) {
         const ApiReply reply =
-            call_node(options.node.address(), {.method = "POST", .target = "/v1/events", .body = text});
+            call_node(options.node.address(),
+                      {.method = "POST", .target = "/v1/events", .body = text, .patience = event_patience});
         if (!reply.ok()) {
             note("the node did not take the event " + in_quotes(text));
         }
+        return reply.ok() || reply.is_refusal("invalid");
     };
     const auto save = [&](std::string_view text) {
         try {

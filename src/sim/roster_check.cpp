@@ -7,6 +7,7 @@
 
 #include "core/base/names.h"
 #include "core/base/require.h"
+#include "core/service/command/topics.h"
 
 namespace emberline {
 namespace {
@@ -164,7 +165,13 @@ void RosterCheck::check_senders() const {
             continue;
         }
         const Meaning& meaning = log_.at(index);
-        const std::set<NodeId> awaited = awaited_by(told);
+        std::set<NodeId> awaited = awaited_by(told);
+        for (const Receipt& receipt : told.receipts) {  // a unit has the last word on its safe action
+            if (receipt.state == ReceiptState::done && is_superseded_at(meaning.entry, receipt.target) &&
+                may_be_safe(meaning.entry.topic, meaning.entry.payload)) {
+                awaited.erase(receipt.target);
+            }
+        }
         const std::set<NodeId> standing = standing_at(meaning.targets, meaning.entry);
         require(awaited == standing || (told.may_be_superseded && std::ranges::includes(awaited, standing)) ||
                     told.verdict == Verdict::forged,

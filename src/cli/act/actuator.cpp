@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <ranges>
 #include <utility>
 
 #include "cli/act/program_runner.h"
@@ -24,6 +25,7 @@ constexpr double close_poll_s = 0.05;
 constexpr double idle_s = 5;
 constexpr double sensing_gap_s = 2;
 constexpr double starting_s = 2;  // a program that cannot start its event has ended by then
+constexpr double sound_max_s = 3600;
 constexpr double call_min_s = 2;
 constexpr double call_max_s = 30;
 constexpr double clock_speed_max = 20;  // of a node on a simulated medium, over this process's
@@ -34,6 +36,9 @@ constexpr int evidence_looks = 2;  // one to learn what the node knows of, and o
 
 constexpr std::size_t cursors_max = 64;
 constexpr std::size_t outcomes_max = 256;
+constexpr std::size_t call_offs_max = 64;
+constexpr std::size_t sounds_max = 256;
+constexpr std::size_t events_max = 16;
 
 // The index of a command with no cursor may be another history's.
 void put_unreadable_before(LogIndex index, std::vector<Pending>& commands) {
@@ -55,22 +60,6 @@ bool only_lacks(const NodeView& view, LogIndex index) {
     return index < view.first_index || (index > view.delivered && !view.is_caught_up);
 }
 
-bool is_only_call_off(const Pending& command) {
-    return command.request.action == call_off_action && command.seen.applies;
-}
-
-// A siren that may be sounding can be called off only by stopping it. But another command's sound goes on.
-std::string action_of(const Pending& command, const TopicState& state) {
-    if (!is_call_off(siren_topic, command.payload)) {
-        return command.request.action;
-    }
-    const std::string last{state.last_unsafe.begin(), state.last_unsafe.end()};
-    if (!last.empty() && remark_in(last) != remark_in(command.payload)) {
-        return std::string{call_off_action};
-    }
-    return state.topic.safe.empty() ? "stop" : state.topic.safe;
-}
-
 }  // namespace
 
 Actuator::Actuator(Topic topic, std::optional<double> late_max_s, TopicState saved, Surroundings surroundings)
@@ -86,11 +75,23 @@ Actuator::Actuator(Topic topic, std::optional<double> late_max_s, TopicState sav
       is_new_(state_.unit == no_node),
       cursor_(state_.cursors.empty() ? "" : state_.cursors.back()) {
     state_.topic = std::move(topic);
+    if (std::erase_if(state_.traces.sounds, std::mem_fn(&Sound::has_program)) > 0) {
+        const std::string text = state_.topic.word() + " was interrupted";
+        state_.events.push_back(short_text_fault(text) ? "interrupted" : text);
+        keep_last(state_.events, events_max);
+    }
+    for (Sound& sound : state_.traces.sounds) {
+        sound.since_s =
+            state_.boot == around_.boot ? std::min(sound.since_s, situation_.now_s) : situation_.now_s;
+    }
     if (std::exchange(state_.boot, around_.boot) != around_.boot || state_.topic.once) {
         state_.position = unknown_position;
     }
     for (Pending& command : state_.commands) {
+        const Bytes payload{command.payload.begin(), command.payload.end()};
         command.is_safe = is_safe(command);
+        command.is_call_off = command.request.fault.empty() &&
+                              read_instruction(payload, state_.topic.word()).action == call_off_action;
         command.first_seen_s = command.since_s = around_.now_s();
         command.keeps_time = true;
         command.may_have_happened |= !command.moved_in && command.cursor == interrupted_;
@@ -131,6 +132,9 @@ double Actuator::step() {
         const double allowed_s = std::min(reporting_s, until_start_s() - 2 * saves_ahead * save_s_);
         ask_node(
             [&] { reporter_.pay(state_, is_move_near_ && !has_moved ? 0 : allowed_s, situation_.slowdown); });
+        if (!failure_ && allowed_s > 0 && (!is_move_near_ || has_moved)) {
+            pay_events();
+        }
         save();
     }
     if (failure_) {
@@ -213,16 +217,20 @@ void Actuator::look() {
 }
 
 // Another unit's cursor has passed this one's commands by, and its last move was not meant for this place.
+// With a later generation of its own bundle, another unit has served this place meanwhile.
 void Actuator::serve(const NodeView& view) {
-    if (state_.unit != no_node && state_.unit != view.id) {
+    if (state_.unit != no_node &&
+        (state_.unit != view.id || state_.generation.value_or(view.generation) < view.generation)) {
         state_ = {.topic = state_.topic, .boot = state_.boot, .moves = state_.moves + 1};
         cursor_.clear();
         found_through_.reset();
         is_new_ = true;
     }
     state_.unit = view.id;
+    state_.generation = view.generation;
     if (std::exchange(state_.incident, view.incident) < view.incident) {
         std::erase_if(state_.commands, [&](const Pending& one) { return one.index <= view.incident; });
+        state_.traces.last_move.reset();
     }
 }
 
@@ -249,6 +257,10 @@ InboxReading Actuator::read_on(const Inbox& inbox) {
         if (!std::exchange(state_.has_gone_back, true)) {
             around_.note("the node no longer has the log that it gave; going back in it");
             retry_failed_safe_move();
+            state_.traces.call_offs.clear();  // their indexes may be another history's
+            for (Sound& sound : state_.traces.sounds) {
+                sound.command.given.index = 0;
+            }
         }
         std::erase(state_.cursors, cursor_);
         cursor_ = state_.cursors.empty() ? "" : state_.cursors.back();
@@ -321,6 +333,7 @@ std::vector<Pending> Actuator::read_passed(const Inbox& inbox, const std::vector
     const LogIndex end = news.empty() ? inbox.view.delivered + 1 : news.front().index;
     std::erase_if(passed, [&](const Pending& command) {
         return command.index >= end ||
+               (command.seen.is_superseded && state_.was_done(command.cursor) != true) ||
                std::ranges::count(state_.commands, command.cursor, &Pending::cursor) > 0;
     });
     return passed;
@@ -376,7 +389,8 @@ std::vector<Pending> Actuator::to_judge_again(std::vector<Pending> passed) const
         const bool has_ended =
             command.seen.reported == Outcome::failed || (!state_.has_gone_back && was_done);
         const bool was_overtaken = std::ranges::count(state_.overtaken, command.cursor) > 0;
-        if (has_failed ? was_overtaken && !is_safe(command) : !command.request.fault.empty()) {
+        if (command.is_call_off ||
+            (has_failed ? was_overtaken && !is_safe(command) : !command.request.fault.empty())) {
             continue;
         }
         if (!has_failed && (!is_safe(command) || has_ended)) {
@@ -470,13 +484,13 @@ void Actuator::take_in(std::vector<Pending> commands) {
         }
         // What it did in a history that is given up may have been later than any of these.
         command.may_be_outdated = state_.has_gone_back;
+        command.predates_file = !state_.has_whole_record || state_.has_gone_back;
         command.may_have_happened = state_.topic.once && may_have_happened(command, was_found(command));
         put_unreadable_before(command.index, state_.commands);
         state_.commands.push_back(std::move(command));
     }
     std::ranges::sort(state_.commands, {}, &Pending::index);
     for (Pending& command : state_.commands) {
-        command.request.action = action_of(command, state_);
         command.is_safe = is_safe(command);
         command.was_found = was_found(command) && !command.was_early;
         // Another reader's "done" must neither hasten a move, nor stand for a safe event.
@@ -492,7 +506,7 @@ void Actuator::take_in(std::vector<Pending> commands) {
         }
     }
     if (situation_.is_caught_up) {
-        has_read_ = true;
+        has_read_ = state_.has_whole_record = true;
         is_new_ = state_.has_gone_back = state_.was_lost = false;
     }
 }
@@ -517,34 +531,50 @@ void Actuator::note_times(Pending& command) const {
                                                                  command.is_safe && situation_.is_caught_up);
 }
 
-// A call-off is no move, so the position in force stays.
+// A call-off is no move, so the position in force stays. But a siren that may be sounding can be called off
+// only by stopping it, once no other command wants its sound.
 void Actuator::obey_call_offs() {
-    std::vector<Pending> kept;
-    for (Pending& command : state_.commands) {
-        const bool calls_off =
-            is_only_call_off(command) || (command.seen.applies && is_call_off(siren_topic, command.payload));
-        for (Pending& earlier : calls_off ? std::span{kept} : std::span<Pending>{}) {
-            if (!earlier.moved_in && earlier.seen.reported != Outcome::done &&
-                !is_call_off(siren_topic, earlier.payload) &&
-                remark_in(earlier.payload) == remark_in(command.payload)) {
-                earlier.request.fault = earlier.may_have_happened ? "interrupted" : "called off";
-            }
+    auto& [call_offs, last_move, sounds] = state_.traces;
+    std::erase_if(sounds, [&](const Sound& sound) {
+        return state_.topic.once && !sound.has_program && around_.now_s() - sound.since_s > sound_max_s;
+    });
+    const auto is_new_call_off = [](const Pending& one) { return one.calls_off() && !one.moved_in; };
+    for (const Pending& command : state_.commands | std::views::filter(is_new_call_off)) {
+        if (std::ranges::none_of(call_offs,
+                                 [&](const auto& known) { return known.given.index == command.index; })) {
+            call_offs.push_back(directive_of(command, Worth::done));
         }
-        if (!is_only_call_off(command)) {
-            kept.push_back(std::move(command));
-            continue;
+        sounds = sounds_after(command, sounds);
+    }
+    const std::string silencing = sounds.empty() ? state_.topic.silencing() : "";
+    for (Pending& command : state_.commands | std::views::filter(is_new_call_off)) {
+        command.request.action = silencing;
+        command.is_safe = is_safe(command);
+        command.is_timely = true;
+        if (silencing.empty()) {
+            record(command, "");
         }
-        record(command, "");
-        if (!command.seen.reported) {
+        if (silencing.empty() && !command.seen.reported) {
             owe(state_, {{command.cursor, true}});
         }
     }
-    state_.commands = std::move(kept);
+    std::erase_if(state_.commands,
+                  [&](const Pending& one) { return silencing.empty() && is_new_call_off(one); });
+}
+
+void Actuator::note_sound(const Pending& command, bool has_program) {
+    std::vector<Sound>& sounds = state_.traces.sounds;
+    std::erase_if(sounds, [&](const Sound& sound) { return sound.command.given.index == command.index; });
+    sounds.push_back({directive_of(command, Worth::done), around_.now_s(), has_program});
+    sounds.back().command.kind = Directive::Kind::unsafe;
+    sounds.back().command.start_s.reset();
+    keep_last(sounds, sounds_max);
 }
 
 std::optional<Pending> Actuator::settle() {
     obey_call_offs();
-    const std::vector<Fate> fates = decide(state_.commands, situation_);
+    std::vector<Fate> fates = decide(state_.commands, state_.traces, situation_);
+    keep_last(state_.traces.call_offs, call_offs_max);
     std::optional<Pending> chosen;
     std::vector<Pending> kept;
     std::vector<Report> reports;
@@ -554,22 +584,37 @@ std::optional<Pending> Actuator::settle() {
     if (has_read_) {
         state_.begun.clear();  // its command now has the record
     }
+    bool was_outlasted = false;
     for (auto fate = fates.begin(); Pending & command : state_.commands) {
-        const auto& [kind, reason, is_overtaken] = *fate++;
+        auto& [kind, reason, is_overtaken, may_have_moved, is_last] = *fate++;
+        if (kind == Fate::Kind::move && state_.topic.once && command.is_safe &&
+            !state_.topic.is_sound(command.request.action)) {
+            state_.traces.sounds = sounds_after(command, state_.traces.sounds);
+            was_outlasted = !state_.traces.sounds.empty();  // by one that was given later
+            kind = was_outlasted ? Fate::Kind::failed : kind;
+            reason = superseded_reason;
+        }
         if (kind == Fate::Kind::failed) {
             record(command, reason, is_overtaken);
             if (command.seen.precedes_skipped) {  // its node takes no report on it
-                around_.raise_event(fmt::format("dropped command {}", command.index));
+                raise(fmt::format("dropped command {}", command.index));
             }
             // A unit that this one replaces may have carried out those from before its installation. Only
             // the last is what a crew still wants of this one.
-            const bool is_wanted =
-                fate == fates.end() && command.seen.applies && command.request.fault.empty();
-            if ((!command.seen.before_installation || is_wanted) && !command.seen.reported) {
+            const bool is_wanted = is_last && command.seen.applies && command.request.fault.empty();
+            if ((!command.lacks_record() || is_wanted) && !command.seen.reported) {
                 reports.push_back({command.cursor, false, reason});
             }
         }
+        if (kind == Fate::Kind::over && command.calls_off() && !command.moved_in && !command.seen.reported) {
+            record(command, "");
+            reports.push_back({command.cursor, true});
+        }
         if (kind == Fate::Kind::failed || kind == Fate::Kind::over) {
+            if (may_have_moved && (!command.seen.is_superseded || !state_.traces.last_move ||
+                                   comes_after(command.seen.given, *state_.traces.last_move))) {
+                state_.traces.last_move = command.seen.given;
+            }
             continue;
         }
         plan_for(command, kind);
@@ -581,6 +626,7 @@ std::optional<Pending> Actuator::settle() {
     }
     state_.commands = std::move(kept);
     owe(state_, std::move(reports));
+    is_undecided_ |= was_outlasted;  // another may be next
     situation_.safe_due_since_s =
         is_safe_due ? std::optional{situation_.safe_due_since_s.value_or(situation_.now_s)} : std::nullopt;
     return chosen;
@@ -633,8 +679,11 @@ bool Actuator::try_move(const Pending& command) {
             return false;
         }
     }
-    state_.last_unsafe.assign(command.payload.begin(),
-                              command.is_safe ? command.payload.begin() : command.payload.end());
+    if (state_.topic.is_sound(command.request.action)) {
+        note_sound(command, false);
+    } else if (!command.is_call_off) {
+        state_.traces.sounds.clear();
+    }
     move(command);
     return true;
 }
@@ -649,13 +698,15 @@ void Actuator::move(const Pending& command) {
     bool has_started = false;
     situation_.safe_due_since_s.reset();
     Pending told = command;
-    if (is_call_off(siren_topic, command.payload)) {  // a program need not know that word
+    if (command.is_call_off) {  // a program need not know that word
         told.payload = "siren " + command.request.action + remark_in(command.payload);
     }
-    std::string failure = around_.run(told, [&] {
+    situation_.running = command.cursor;
+    std::string failure = play(told, [&] {
         const bool stops = must_stop(command);
         if (may_last && state_.unit == unit && around_.now_s() - began_s >= starting_s) {
             if (!std::exchange(has_started, true)) {
+                std::ranges::for_each(state_.traces.sounds, [](Sound& sound) { sound.has_program = true; });
                 note_move(command, "");
                 save();
             }
@@ -669,9 +720,13 @@ void Actuator::move(const Pending& command) {
     if (around_.sense) {
         failure = await_position(command, began_s, std::move(failure));
     }
+    situation_.running.clear();
     if (state_.unit != unit) {
         return;
     }
+    std::erase_if(state_.traces.sounds, [&](const Sound& sound) {
+        return sound.has_program || (sound.command.given.index == command.index && !failure.empty());
+    });
     if (!around_.sense) {
         const bool is_there = failure.empty() && !state_.topic.once;
         state_.position = is_there ? state_.topic.as_declared(command.request.action) : unknown_position;
@@ -680,7 +735,36 @@ void Actuator::move(const Pending& command) {
         note_move(command, failure);
     } else if (!failure.empty()) {
         around_.note(fmt::format("entry {}: {}", command.index, failure));
-        around_.raise_event(failure);
+        raise(failure);
+    }
+}
+
+// A sound that has joined near the end gets a play of its own.
+std::string Actuator::play(const Pending& told, const std::function<bool()>& asks_to_stop) {
+    for (;;) {
+        const double began_s = around_.now_s();
+        std::string failure = around_.run(told, asks_to_stop);
+        const auto is_cut_short = [&](const Sound& sound) {
+            return sound.has_program &&
+                   sound.since_s > std::max(began_s, around_.now_s() - situation_.within_s);
+        };
+        if (failure == stopped || std::ranges::none_of(state_.traces.sounds, is_cut_short)) {
+            return failure;
+        }
+    }
+}
+
+void Actuator::raise(const std::string& event) {
+    state_.events.push_back(event);
+    keep_last(state_.events, events_max);
+    if (!failure_) {
+        pay_events();
+    }
+}
+
+void Actuator::pay_events() {
+    while (!state_.events.empty() && around_.raise_event(state_.events.front())) {
+        state_.events.erase(state_.events.begin());
     }
 }
 
@@ -695,21 +779,22 @@ void Actuator::answer_tests() {
     const std::string failure = around_.test ? around_.test(has_news) : "has no test";
     if (around_.test && !failure.empty() && failure != stopped) {
         const std::string text = state_.topic.word() + " failed its test";
-        around_.raise_event(short_text_fault(text) ? "failed its test" : text);
+        raise(short_text_fault(text) ? "failed its test" : text);
     }
     for (const std::string& cursor : tests) {
         owe(state_, {{cursor, failure.empty(), failure == stopped ? "busy" : failure}});
     }
 }
 
-// A motor may run on after its program has ended. A safe action does not wait for that.
+// A motor may run on after its program has ended. A safe action does not wait for another's.
 std::string Actuator::await_position(const Pending& command, double began_s, std::string failure) {
     const std::string& action = command.request.action;
     state_.position = around_.sense();
     for (; failure.empty() && !action.empty() && !is_result_of(state_.position, action);
          state_.position = around_.sense()) {
         std::ignore = must_stop(command);
-        if (around_.now_s() - began_s >= state_.topic.timeout_s || situation_.safe_due_since_s) {
+        if (around_.now_s() - began_s >= state_.topic.timeout_s ||
+            (situation_.safe_due_since_s && !command.is_safe)) {
             const std::string reason = "sensor says " + state_.position;
             return short_text_fault(reason) ? "sensor disagrees" : reason;
         }
@@ -725,8 +810,13 @@ void Actuator::note_move(const Pending& command, const std::string& failure) {
     }
     std::ignore = settle();
     state_.begun.clear();
-    if (!failure.empty() && !command.is_safe) {
-        std::erase_if(state_.commands, is_it);  // no boot tries it again
+    if (!state_.topic.once) {  // only one is in force
+        std::erase_if(state_.commands, [&](const Pending& one) {
+            return one.moved_in && !is_it(one) && (one.is_call_off || command.is_call_off);
+        });
+    }
+    if (!failure.empty() && !command.is_safe && std::erase_if(state_.commands, is_it) > 0) {
+        state_.traces.last_move = command.seen.given;  // no boot tries it again
     }
     record(command, failure, command.is_safe);
     if (!command.moved_in && !command.seen.reported) {
@@ -739,24 +829,31 @@ void Actuator::note_move(const Pending& command, const std::string& failure) {
 bool Actuator::must_stop(const Pending& running) {
     failure_ = nullptr;
     look();
-    const auto later = std::ranges::upper_bound(state_.commands, running.index, {}, &Pending::index);
-    const std::vector<Fate> fates = decide({later, state_.commands.end()}, situation_);
-    for (auto command = later; Fate fate : fates) {
-        if (state_.topic.once && !command->request.start_s) {
-            fate = decide({command, 1}, situation_).front();  // it ends this one, whatever follows it
+    obey_call_offs();
+    const bool is_event = state_.topic.once && !running.is_safe;
+    const std::vector<Fate> fates = decide(state_.commands, state_.traces, situation_);
+    for (auto fate = fates.begin(); const Pending& command : state_.commands) {
+        Fate::Kind kind = fate++->kind;
+        if (!command.is_safe || command.cursor == running.cursor) {
+            continue;
         }
-        if (command++->is_safe && (fate.kind == Fate::Kind::move || fate.kind == Fate::Kind::held)) {
+        if (state_.topic.once && !command.request.start_s) {  // it ends this one, whatever follows it
+            kind = decide({&command, 1}, state_.traces, situation_).front().kind;
+        }
+        if (kind == Fate::Kind::move || kind == Fate::Kind::held) {
             situation_.safe_due_since_s = situation_.safe_due_since_s.value_or(situation_.now_s);
-            if (fate.kind == Fate::Kind::move && state_.topic.once && !running.is_safe) {
-                return true;
-            }
+        }
+        if (kind == Fate::Kind::move && is_event && sounds_after(command, state_.traces.sounds).empty()) {
+            return true;
         }
     }
-    // An event that is done may sound on for an hour, while a crew waits to hear that another is called off.
-    const bool is_done =
-        state_.topic.once && std::ranges::count(state_.commands, running.cursor, &Pending::cursor) == 0;
-    if (is_done && std::ranges::any_of(state_.commands, is_only_call_off)) {
-        std::ignore = settle();
+    // An event that is done may sound on for an hour. Another of its sort joins it.
+    if (is_event && std::ranges::count(state_.commands, running.cursor, &Pending::cursor) == 0) {
+        if (const std::optional<Pending> next = settle();
+            next && !next->is_call_off && next->request.action == running.request.action) {
+            note_sound(*next, true);
+            note_move(*next, "");
+        }
     }
     save();
     return false;

@@ -16,9 +16,9 @@ struct Surroundings {
     std::function<bool(std::string_view text)> save;
     std::function<double()> now_s;
     std::function<void(const std::string&)> note;
-    std::function<void(const std::string&)> raise_event;
-    std::string boot;                    // names this boot of the machine
-    std::function<std::string()> sense;  // gives the true position. Empty with no sensor
+    std::function<bool(const std::string&)> raise_event;  // false if it is to be tried again
+    std::string boot;                                     // names this boot of the machine
+    std::function<std::string()> sense;                   // gives the true position. Empty with no sensor
     std::function<std::string(const std::function<bool()>& must_stop)> test;  // as `run`. Empty with none
 };
 
@@ -61,12 +61,17 @@ private:
     void gather_evidence(const NodeView& view);
 
     void obey_call_offs();
+    void note_sound(const Pending& command, bool has_program);
     // Decides, and drops the commands that have ended. Gives the one to move.
     [[nodiscard]] std::optional<Pending> settle();
     void plan_for(Pending& command, Fate::Kind kind);
     [[nodiscard]] bool try_move(const Pending& command);
     void move(const Pending& command);
+    // Runs the program of an event that may last. Gives the reason for a failure, or nothing.
+    [[nodiscard]] std::string play(const Pending& told, const std::function<bool()>& asks_to_stop);
     void answer_tests();
+    void raise(const std::string& event);
+    void pay_events();
     // Gives the reason for a failure, or nothing.
     [[nodiscard]] std::string await_position(const Pending& command, double began_s, std::string failure);
     void note_move(const Pending& command, const std::string& failure);

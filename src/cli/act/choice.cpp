@@ -1,6 +1,8 @@
 #include "cli/act/choice.h"
 
 #include <algorithm>
+#include <ranges>
+#include <utility>
 
 #include "core/service/command/topics.h"
 
@@ -9,6 +11,7 @@ namespace {
 
 constexpr const char* too_old = "too old";
 constexpr const char* undecided = "cannot tell if it applies";
+constexpr const char* called_off = "called off";
 constexpr const char* interrupted = "interrupted";
 constexpr const char* before_installation = "older than this unit";
 
@@ -24,17 +27,13 @@ struct Ruling {
     std::string reason;
 };
 
-// What the later commands do to an earlier one.
+// What the later commands mean for the time of an earlier one's move.
 struct Later {
-    bool has_moved = false;
-    bool is_safe_sure = false;  // a safe one will not expire
+    std::optional<std::string> sure_safe;  // the remark of a safe one that will not expire
     bool is_wanted = false;
     bool is_doubted = false;
-    bool bars_unsafe = false;
     bool has_move = false;
-    std::optional<double> calling_off_s;  // the earliest stamp of one that calls a waiting unsafe one off
     bool has_untold_safe_start = false;
-    bool may_have_moved = false;  // at the unit that this one replaces
 };
 
 bool has_lasted(std::optional<double> since_s, double length_s, const Situation& now) {
@@ -83,7 +82,7 @@ Ruling rule_on_unsafe(const Pending& command, const Situation& now) {
         return {Ruling::Kind::refused, "failed before"};
     }
     // The unit that this one replaces may have refused it, which no log shows.
-    if (command.seen.before_installation && !has_moved(command)) {
+    if (command.seen.before_installation && !command.moved_in) {
         return {Ruling::Kind::refused, before_installation};
     }
     if (!command.moved_in && command.seen.waited_s.value_or(now.within_s) >= now.within_s) {
@@ -184,33 +183,58 @@ bool may_move_unsafely(const Pending& command, const Situation& now) {
            !now.is_refilling && (now.once || now.is_in_touch);
 }
 
-bool was_called_off(const Pending& command, const Later& later) {
-    return !command.is_safe && command.request.start_s && !has_moved(command) && later.calling_off_s &&
-           (!is_due(command) || *later.calling_off_s < command.seen.stamped_s + *command.request.start_s);
+Worth worth_of(const Pending& command, const Situation& now) {
+    const Ruling::Kind ruling = rule_on(command, {}, now).kind;
+    const bool was_cut_short = command.is_safe && ruling == Ruling::Kind::refused;
+    if (has_moved(command) || was_cut_short || (!now.running.empty() && command.cursor == now.running)) {
+        return Worth::done;
+    }
+    if (ruling == Ruling::Kind::unusable) {
+        return Worth::bad;
+    }
+    return command.lacks_record() ? Worth::no_record : Worth::good;
 }
 
-bool is_superseded(const Pending& command, const Later& later) {
-    if (later.has_moved || (later.is_safe_sure && !has_moved(command))) {
-        return true;
+// It has no place among the others.
+bool stands_aside(const Pending& command, const Traces& traces, const Situation& now) {
+    if (now.once && !command.request.has_topic) {
+        return true;  // a siren that stays silent is the worse failure
     }
-    if (command.is_safe) {
-        return later.may_have_moved && !has_moved(command);
-    }
-    return later.bars_unsafe || was_called_off(command, later);
+    const bool is_past =
+        !command.is_call_off && traces.last_move && !comes_after(command.seen.given, *traces.last_move);
+    return command.seen.is_superseded && !command.moved_in && (!command.seen.may_count || is_past);
 }
 
-Fate fate_of(const Pending& command, const Ruling& ruling, const Later& later, const Situation& now) {
+// A long history need not be kept until its last safe move is made. But a run's step may yet be called off.
+bool is_needless(const Pending& command, const Later& later) {
+    return later.sure_safe && !has_moved(command) && !command.calls_off() &&
+           (!is_of_run(*later.sure_safe) || *later.sure_safe == remark_in(command.payload));
+}
+
+Fate fate_of(const Pending& command, Bearing bearing, const Later& later, const Situation& now) {
+    const Ruling ruling = rule_on(command, later, now);
     const auto end = [&](std::string reason) {
         if (command.may_have_happened && command.seen.applies && command.request.fault.empty()) {
             reason = interrupted;  // any other would tell its sender to send it again
         }
         return has_moved(command) ? Fate{Fate::Kind::over} : Fate{Fate::Kind::failed, std::move(reason)};
     };
+    if (bearing == Bearing::called_off) {
+        return end(called_off);
+    }
+    const bool has_lost =
+        (bearing != Bearing::counts && bearing != Bearing::waits) || is_needless(command, later);
+    if (has_lost && command.calls_off()) {
+        return {Fate::Kind::over};  // a later stop has done its work
+    }
+    if (has_lost && command.seen.is_superseded) {
+        return end(std::string{superseded_reason});
+    }
     if (ruling.kind == Ruling::Kind::unusable || (now.once && has_moved(command))) {
         return end(ruling.reason);
     }
-    if (is_superseded(command, later)) {
-        Fate fate = end(command.request.start_s ? "called off" : "superseded");
+    if (has_lost) {
+        Fate fate = end(command.request.start_s ? called_off : std::string{superseded_reason});
         fate.is_overtaken = ruling.kind == Ruling::Kind::good;
         return fate;
     }
@@ -228,40 +252,89 @@ Fate fate_of(const Pending& command, const Ruling& ruling, const Later& later, c
     return {may_move && !later.has_move ? Fate::Kind::move : Fate::Kind::held};
 }
 
-void add(Later& later, const Pending& command, const Ruling& ruling, const Fate& fate, const Situation& now) {
-    if (now.once && (!command.request.has_topic || is_call_off(siren_topic, command.payload))) {
-        return;  // a siren that stays silent is the worse failure
+void add(Later& later, const Pending& command, const Fate& fate) {
+    later.has_move |= fate.kind == Fate::Kind::move;
+    if (command.calls_off()) {
+        return;
     }
-    const bool is_unusable = ruling.kind == Ruling::Kind::unusable;
-    const bool has_come = is_due(command) && !was_called_off(command, later);
-    if (is_due(command) || !command.is_safe) {
-        later.calling_off_s = command.seen.stamped_s;
-    }
-    if (!has_come) {
-        later.bars_unsafe |= is_unusable && command.is_safe;  // nothing would end the unsafe position
+    if (!is_due(command)) {
         later.has_untold_safe_start |= fate.kind == Fate::Kind::early && !command.late_s();
         return;
     }
-    later.bars_unsafe = true;
-    later.has_moved |= has_moved(command) || (command.is_safe && ruling.kind == Ruling::Kind::refused);
-    later.has_move |= fate.kind == Fate::Kind::move;
     later.is_doubted |= fate.kind == Fate::Kind::doubted;
     if (fate.kind == Fate::Kind::move || fate.kind == Fate::Kind::held) {
         later.is_wanted = true;
-        later.is_safe_sure |= command.is_safe && command.is_timely;
+        if (command.is_safe && command.is_timely && (!later.sure_safe || is_of_run(*later.sure_safe))) {
+            later.sure_safe = remark_in(command.payload);
+        }
     }
-    later.may_have_moved |= !command.is_safe && !is_unusable && command.seen.before_installation;
 }
 
 }  // namespace
 
-std::vector<Fate> decide(std::span<const Pending> commands, const Situation& now) {
+Directive directive_of(const Pending& command, Worth worth) {
+    using enum Directive::Kind;
+    const Sighting& seen = command.seen;
+    const Directive::Kind kind = command.is_safe ? safe : unsafe;
+    Directive directive{
+        .given = seen.given,
+        .kind = command.calls_off() ? call_off : kind,
+        .remark = remark_in(command.payload),
+        .is_superseded = seen.is_superseded,
+        .stamped_s = seen.stamped_s,
+        .start_s = command.request.start_s,
+        .start = start_of(command.request.start_s, seen.since_stamp_s, seen.since_stamp_min_s),
+        .worth = worth};
+    directive.given.index = command.index;
+    return directive;
+}
+
+std::vector<Sound> sounds_after(const Pending& command, std::span<const Sound> sounds) {
+    std::vector<Sound> all{sounds.begin(), sounds.end()};
+    all.push_back({directive_of(command, Worth::done)});
+    std::ranges::stable_sort(all, {}, [](const Sound& sound) { return sound.command.given.index; });
+    const auto commands = all | std::views::transform(&Sound::command);
+    std::vector<Sound> left;
+    for (const std::size_t place : fold(std::vector(commands.begin(), commands.end()), true).sounding) {
+        left.push_back(all[place]);
+    }
+    return left;
+}
+
+std::vector<Fate> decide(std::span<const Pending> commands, const Traces& traces, const Situation& now) {
     std::vector<Fate> fates(commands.size());
+    std::vector<Directive> directives;
+    std::vector<std::size_t> places;  // of those among the commands
+    for (std::size_t place = 0; place < commands.size(); ++place) {
+        if (const Pending& command = commands[place]; stands_aside(command, traces, now)) {
+            fates[place] = fate_of(command, Bearing::ended, {}, now);
+        } else {
+            directives.push_back(directive_of(command, worth_of(command, now)));
+            places.push_back(place);
+        }
+    }
+    directives.insert(directives.end(), traces.call_offs.begin(), traces.call_offs.end());
+    const Folded folded = fold(directives, now.once);
     Later later;
-    for (std::size_t place = commands.size(); place-- > 0;) {
-        const Ruling ruling = rule_on(commands[place], later, now);
-        fates[place] = fate_of(commands[place], ruling, later, now);
-        add(later, commands[place], ruling, fates[place], now);
+    bool is_last = true;
+    for (const std::size_t each : folded.line | std::views::reverse) {
+        if (each >= places.size()) {
+            continue;
+        }
+        const Pending& command = commands[places[each]];
+        const Directive& directive = directives[each];
+        const Bearing bearing = folded.bearings[each];
+        Fate& fate = fates[places[each]] = fate_of(command, bearing, later, now);
+        add(later, command, fate);
+        if (bearing != Bearing::called_off && !command.calls_off()) {
+            fate.is_last = std::exchange(is_last, false);
+            const bool is_foreign = directive.worth == Worth::no_record && !command.is_safe &&
+                                    !command.seen.is_superseded && is_due(command) &&
+                                    bearing != Bearing::replaced;
+            // No sound ends a stop.
+            fate.may_have_moved =
+                (directive.worth == Worth::done || is_foreign) && (command.is_safe || !now.once);
+        }
     }
     return fates;
 }

@@ -21,6 +21,7 @@ struct Situation {
 
     double now_s = 0;
     std::string boot;
+    std::string running;                     // the cursor of the command whose program runs
     std::optional<double> safe_due_since_s;  // a safe move has been outstanding since then
 
     bool is_caught_up = false;  // false also if the node does not answer
@@ -31,6 +32,20 @@ struct Situation {
     std::optional<double> complete_since_s;  // it has known of nothing that it lacks
     LogIndex live = 0;                       // the newest entry that shows the log to be recent
     LogIndex off_roster = 0;                 // the newest at which commands for the unit's place passed it by
+};
+
+// An event that has begun, and may be going on.
+struct Sound {
+    Directive command;
+    double since_s = 0;
+    bool has_program = false;  // which ends it. One that returns at once may have latched the horn
+};
+
+// What bears on later commands, of those that have been dealt with.
+struct Traces {
+    std::vector<Directive> call_offs;  // the latest, for a step that is logged after its call-off
+    std::optional<Entry> last_move;    // or what may have been that. No command that was given before counts
+    std::vector<Sound> sounds;
 };
 
 struct Fate {
@@ -46,11 +61,18 @@ struct Fate {
     Kind kind = Kind::held;
     std::string reason;         // if it has failed
     bool is_overtaken = false;  // by a later command, and nothing else is wrong with it
+    bool may_have_moved = false;
+    bool is_last = false;  // of those that are not called off
 
     [[nodiscard]] bool has_ended() const { return kind == Kind::over || kind == Kind::failed; }
 };
 
 // The fate of each command. They are in the log's order, and at most one is to move.
-[[nodiscard]] std::vector<Fate> decide(std::span<const Pending> commands, const Situation& now);
+[[nodiscard]] std::vector<Fate> decide(std::span<const Pending> commands, const Traces& traces,
+                                       const Situation& now);
+
+[[nodiscard]] Directive directive_of(const Pending& command, Worth worth);
+// Those that a call-off or the safe action leaves.
+[[nodiscard]] std::vector<Sound> sounds_after(const Pending& command, std::span<const Sound> sounds);
 
 }  // namespace emberline::act

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
+#include <set>
 #include <sstream>
 
 #include "cli/operate/node_target.h"
@@ -46,14 +47,19 @@ double since_stamp_min_of(const Json& entry) {
     return std::max(entry.at("age_min_s").get<double>() - waited_s, 0.0);
 }
 
-Sighting sighting_of(const Json& entry, const NodeView& view) {
+Sighting sighting_of(const Json& entry, const Entry& read, const NodeView& view) {
     const Stamp stamp = entry.at("stamp");
     // One that only waited at its console meanwhile has reached no earlier unit.
     const bool is_later = view.installed && stamp > *view.installed;
+    const bool is_superseded = entry.contains("counts_if_safe");
     Sighting seen{
+        .given = giving_of(read),
+        .is_superseded = is_superseded,
+        .may_count = entry.value("counts_if_safe", true),
         .is_proven = entry.at("authenticated"),
         .awaits_proof = entry.value("awaits_proof", false),
-        .applies = entry.at("verdict") == "applies" && entry.at("authenticated") == true,
+        .applies = (entry.at("verdict") == "applies" || entry.at("verdict") == "superseded") &&
+                   entry.at("authenticated") == true,
         .awaits_repair = entry.at("verdict") == "unknown" && entry.value("may_be_superseded", false) &&
                          view.first_index == 1 && entry.at("if_quiet_since").is_null(),
         .expiry =
@@ -66,7 +72,7 @@ Sighting sighting_of(const Json& entry, const NodeView& view) {
         .since_stamp_min_s = since_stamp_min_of(entry),
         .expires_after_s = field_of<double>(entry, "expires_after_s"),
         .has_span = !entry.at("span").is_null(),
-        .came_in_time = entry.value("came_in_time", false),
+        .came_in_time = entry.value("came_in_time", Json(false)) != false,  // or it has forgotten
         .before_installation = !is_later && entry.at("before_installation") == true};
     if (entry.contains("reported")) {
         seen.reported = entry.at("reported") == "done" ? Outcome::done : Outcome::failed;
@@ -76,8 +82,9 @@ Sighting sighting_of(const Json& entry, const NodeView& view) {
 
 std::optional<Pending> pending_of(const Json& entry, const Inbox& inbox) {
     // The sender of any other is told by its console, if it has a sender.
+    const bool may_be_safe = entry.contains("counts_if_safe");
     if (const Json& verdict = entry.at("verdict");
-        verdict != "applies" && verdict != "unknown" && verdict != "unproven") {
+        !may_be_safe && verdict != "applies" && verdict != "unknown" && verdict != "unproven") {
         return std::nullopt;
     }
     const Entry read = parse_log_line(entry.dump()).entry;
@@ -85,22 +92,37 @@ std::optional<Pending> pending_of(const Json& entry, const Inbox& inbox) {
     const std::string name =
         entry.contains("own_name") ? field_of<std::string>(entry, "own_name").value_or("") : view.name;
     std::optional<Request> request = request_of(read, inbox.topic, view.id, name);
-    if (!request || read.index <= view.incident || is_superseded_at(read, view.id)) {
+    if (!request || read.index <= view.incident || (is_superseded_at(read, view.id) && !may_be_safe)) {
         return std::nullopt;
+    }
+    const bool is_call_off = request->action == call_off_action;
+    if (is_call_off) {
+        request = Request{.action = request->action};  // it has no start
     }
     return Pending{.index = read.index,
                    .cursor = entry.at("cursor"),
                    .payload = {read.payload.begin(), read.payload.end()},
                    .request = std::move(*request),
-                   .seen = sighting_of(entry, view)};
+                   .is_call_off = is_call_off,
+                   .seen = sighting_of(entry, read, view)};
 }
 
 // Nobody is told what became of a command with so many after it. It can still bear on the unit's position,
 // but no more than the next of its sort does.
 void thin_out(std::vector<Pending>& commands, const Topic& topic) {
+    std::set<std::string> called_off;
+    for (const Pending& one : commands) {
+        if (one.is_call_off) {
+            called_off.insert(remark_in(one.payload));
+        }
+    }
     const auto sort_of = [&](const Pending& one) {
         const Sighting& seen = one.seen;
+        const std::string remark = remark_in(one.payload);
         return std::tuple{one.request.action == topic.safe,
+                          one.is_call_off ? std::optional{remark} : std::nullopt,
+                          called_off.contains(remark),
+                          seen.is_superseded,
                           one.request.fault.empty(),
                           one.request.has_topic,
                           one.request.start_s.has_value(),
@@ -152,6 +174,7 @@ ApiReply read_lines(const Inbox& inbox, const std::string& target, InboxReading&
 NodeView view_node(const NodeCall& node) {
     const Json status = answer_in(node("GET", "/v1/status", {}));
     NodeView view{.id = status.at("node"),
+                  .generation = status.value("generation", UnitGeneration{}),
                   .name = field_of<std::string>(status, "name").value_or(""),
                   .slowdown = status.at("radio").at("slowdown"),
                   .is_caught_up = status.at("caught_up"),
@@ -198,8 +221,8 @@ std::optional<InboxReading> Inbox::read_after(const std::string& cursor) const {
     };
     const ApiReply reply =
         read_lines(*this,
-                   fmt::format("/v1/inbox?follow=false&serves={}{}{}", url_encoded(topic.word()),
-                               view.is_caught_up ? "" : "&stale=true", start),
+                   fmt::format("/v1/inbox?follow=false&superseded=true&serves={}{}{}",
+                               url_encoded(topic.word()), view.is_caught_up ? "" : "&stale=true", start),
                    reading, end);
     if (!cursor.empty() && is_given_up(reply)) {
         return std::nullopt;

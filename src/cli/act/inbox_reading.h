@@ -12,6 +12,7 @@ using NodeCall =
 
 struct NodeView {
     NodeId id{};
+    UnitGeneration generation = 0;
     std::string name;
     int slowdown = 1;
     bool is_caught_up = false;

@@ -4,11 +4,15 @@
 #include "cli/act/topic.h"
 #include "core/clock/freshness.h"
 #include "core/service/console/command.h"
+#include "daemon/words/fold.h"
 
 namespace emberline::act {
 
 // As its node last showed it.
 struct Sighting {
+    Entry given;  // see giving_of()
+    bool is_superseded = false;
+    bool may_count = true;  // only a superseded one may not
     bool is_proven = true;
     bool awaits_proof = false;
     bool applies = true;         // false if the node cannot tell
@@ -40,8 +44,10 @@ struct Pending {
     bool may_have_happened = false;       // and its outcome is not on record
     std::optional<std::string> moved_in;  // the boot in which the program last ran for it
     LogIndex read_through = 0;            // the newest command to the unit that was read as it waited
+    bool predates_file = true;            // the file began after it was logged, or has lost track of it
 
     bool is_safe = false;
+    bool is_call_off = false;  // at a siren its action may have become the one that silences it
     Sighting seen;
     bool was_found = false;  // due when the unit started, so it is the position to take
     bool was_early = false;  // seen before its start time; if it is unsafe, since its node started
@@ -51,6 +57,9 @@ struct Pending {
     double first_seen_s = 0;  // by this process
     double since_s = 0;       // when it was first seen, or `is_doubted` last changed
 
+    // The unit that this one replaces may have carried it out.
+    [[nodiscard]] bool lacks_record() const { return seen.before_installation && predates_file; }
+    [[nodiscard]] bool calls_off() const { return is_call_off && seen.applies && seen.may_count; }
     // Past its start time. Nothing if it has none, or the node cannot tell.
     [[nodiscard]] std::optional<double> late_s() const {
         return request.start_s && seen.since_stamp_s ? std::optional{*seen.since_stamp_s - *request.start_s}

@@ -51,9 +51,22 @@ std::string Topic::word() const {
     return topic_of_word(name);
 }
 
+std::string Topic::silencing() const {
+    if (word() != siren_topic) {
+        return "";
+    }
+    if (!safe.empty() && safe != "sound") {
+        return safe;
+    }
+    return actions.empty() || lists("stop") ? "stop" : "";
+}
+
 std::optional<Request> request_of(const Entry& entry, const Topic& topic, NodeId unit,
                                   std::string_view unit_name) {
-    const Instruction own = read_instruction(entry.payload, topic.word());
+    Instruction own = read_instruction(entry.payload, topic.word());
+    if (!own.fault.empty() && own.action == topic.safe) {
+        own = read_loosely(entry.payload, topic.word());
+    }
     const std::string named = instruction_of(entry).topic;
     if (named == own.topic + std::string{test_ending}) {
         return Request{.fault = "only a test", .is_test = true};

@@ -21,6 +21,13 @@ struct Topic {
                                        std::string_view safe);
     // As entries have it: "gate" for "barrier".
     [[nodiscard]] std::string word() const;
+    // Its unsafe actions add up, as a siren's do.
+    [[nodiscard]] bool has_sounds() const { return once || word() == siren_topic; }
+    [[nodiscard]] bool is_sound(const std::string& action) const {
+        return has_sounds() && action != (word() == siren_topic ? silencing() : safe);
+    }
+    // The action for a call-off that leaves nothing sounding. Empty for none.
+    [[nodiscard]] std::string silencing() const;
     [[nodiscard]] bool lists(const std::string& action) const {
         return std::ranges::count(actions, action) > 0;
     }

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
+#include "daemon/api/log_line.h"
 #include "daemon/words/instruction.h"
 
 namespace emberline::act {
@@ -25,6 +26,39 @@ double wait_done_s(const Pending& command) {
                       std::max(wait_s, 0.0));
 }
 
+Json giving_to_json(const Entry& given) {
+    Document document{{"index", given.index}, {"stamp", given.stamp}, {"topic", nullptr}};
+    add_giving(document, given);
+    return document;
+}
+
+// That of an earlier release's command is null.
+Entry giving_in(const Json& json) {
+    Entry given;
+    if (!json.is_null()) {
+        given = {.index = json.at("index"), .stamp = json.at("stamp")};
+        read_giving(json, given);
+    }
+    return given;
+}
+
+Json directive_to_json(const Directive& command) {
+    return {{"given", giving_to_json(command.given)},
+            {"remark", Bytes{command.remark.begin(), command.remark.end()}},
+            {"is_superseded", command.is_superseded},
+            {"stamped_s", command.stamped_s}};
+}
+
+Directive directive_in(const Json& json, Directive::Kind kind) {
+    const Bytes remark = json.at("remark");
+    return {.given = giving_in(json.at("given")),
+            .kind = kind,
+            .remark = {remark.begin(), remark.end()},
+            .is_superseded = json.at("is_superseded"),
+            .stamped_s = json.at("stamped_s"),
+            .worth = Worth::done};
+}
+
 }  // namespace
 
 // NOLINTBEGIN(misc-use-internal-linkage): the library finds them by their arguments' namespace
@@ -44,6 +78,11 @@ void to_json(Json& json, const Pending& command) {
             {"may_be_outdated", command.may_be_outdated},
             {"may_have_happened", command.may_have_happened},
             {"read_through", command.read_through},
+            {"predates_file", command.predates_file},
+            {"given", giving_to_json(command.seen.given)},
+            {"is_superseded", command.seen.is_superseded},
+            {"may_count", command.seen.may_count},
+            {"stamped_s", command.seen.stamped_s},
             {"moved_in", command.moved_in ? Json(*command.moved_in) : Json{}}};
 }
 
@@ -57,10 +96,15 @@ void from_json(const Json& json, Pending& command) {
                .may_be_outdated = json.at("may_be_outdated"),
                .may_have_happened = json.at("may_have_happened"),
                .read_through = json.value("read_through", LogIndex{}),
-               .seen = {.is_proven = json.at("awaits_proof") == false,
+               .predates_file = json.value("predates_file", true),
+               .seen = {.given = giving_in(json.value("given", Json{})),
+                        .is_superseded = json.value("is_superseded", false),
+                        .may_count = json.value("may_count", true),
+                        .is_proven = json.at("awaits_proof") == false,
                         .awaits_proof = json.at("awaits_proof"),
                         .applies = json.at("applies"),
-                        .expiry = json.at("has_expired") ? Expiry::expired : Expiry::unknown}};
+                        .expiry = json.at("has_expired") ? Expiry::expired : Expiry::unknown,
+                        .stamped_s = json.value("stamped_s", 0.0)}};
     if (!json.at("start_s").is_null()) {
         command.request.start_s = json.at("start_s").get<double>();
         command.seen.since_stamp_min_s = json.value("wait_done_s", 0.0);
@@ -70,11 +114,36 @@ void from_json(const Json& json, Pending& command) {
     }
 }
 
+void to_json(Json& json, const Traces& traces) {
+    json = {{"call_offs", Json::array()},
+            {"last_move", traces.last_move ? giving_to_json(*traces.last_move) : Json{}},
+            {"sounds", Json::array()}};
+    std::ranges::transform(traces.call_offs, std::back_inserter(json["call_offs"]), directive_to_json);
+    for (const Sound& sound : traces.sounds) {
+        json["sounds"].push_back({{"command", directive_to_json(sound.command)},
+                                  {"since_s", sound.since_s},
+                                  {"has_program", sound.has_program}});
+    }
+}
+
+void from_json(const Json& json, Traces& traces) {
+    for (const Json& call_off : json.at("call_offs")) {
+        traces.call_offs.push_back(directive_in(call_off, Directive::Kind::call_off));
+    }
+    if (!json.at("last_move").is_null()) {
+        traces.last_move = giving_in(json.at("last_move"));
+    }
+    for (const Json& sound : json.at("sounds")) {
+        traces.sounds.push_back({directive_in(sound.at("command"), Directive::Kind::unsafe),
+                                 sound.at("since_s"), sound.at("has_program")});
+    }
+}
+
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Topic, name, actions, safe, once)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Report, cursor, is_done, reason)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TopicState, topic, unit, boot, cursors, has_gone_back, was_lost, commands,
                                    outcomes, overtaken, owed, position, moves, incident, timely, begun,
-                                   last_unsafe)
+                                   has_whole_record, traces, events)
 // NOLINTEND(misc-use-internal-linkage)
 
 namespace {
@@ -100,6 +169,18 @@ void upgrade_from_3_0_0(Json& state) {
                   {"outcomes", Json::array()}});
 }
 
+// That release kept the text of its last move, unless that was safe.
+Traces traces_of_4_0_0(const Json& state) {
+    const Bytes text = state.value("last_unsafe", Bytes{});
+    Traces traces;
+    if (!text.empty() && state.at("topic").get<Topic>().has_sounds()) {
+        traces.sounds.push_back(
+            {{.remark = remark_in(std::string{text.begin(), text.end()}), .worth = Worth::done},
+             std::numeric_limits<double>::max()});  // its hour begins at the next start
+    }
+    return traces;
+}
+
 }  // namespace
 
 std::optional<bool> TopicState::was_done(const std::string& cursor) const {
@@ -108,7 +189,9 @@ std::optional<bool> TopicState::was_done(const std::string& cursor) const {
 }
 
 std::string to_text(const TopicState& state) {
-    return Json(state).dump() + '\n';
+    Json json = state;
+    json["generation"] = state.generation ? Json(*state.generation) : Json{};
+    return json.dump() + '\n';
 }
 
 std::optional<TopicState> parse_topic_state(std::string_view text) {
@@ -120,12 +203,18 @@ std::optional<TopicState> parse_topic_state(std::string_view text) {
         state.emplace("overtaken", Json::array());
         state.emplace("moves", 0);
         state.emplace("incident", 0);
-        state.emplace("last_unsafe", Json::array());
+        state.emplace("has_whole_record", false);
+        state.emplace("traces", traces_of_4_0_0(state));
+        state.emplace("events", Json::array());
         // Topics once shared a command, which was done only if all had done it.
         std::erase_if(state.at("owed").get_ref<Json::array_t&>(), [](const Json& report) {
             return report.at("is_done") == true && !report.value("partners", Json{}).empty();
         });
-        return state.get<TopicState>();
+        auto parsed = state.get<TopicState>();
+        if (const Json generation = state.value("generation", Json{}); !generation.is_null()) {
+            parsed.generation = generation.get<UnitGeneration>();
+        }
+        return parsed;
     } catch (const Json::exception&) {
         return std::nullopt;
     }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cli/act/pending.h"
+#include "cli/act/choice.h"
 #include "daemon/words/position.h"
 
 namespace emberline::act {
@@ -15,7 +15,9 @@ struct Report {
 struct TopicState {
     Topic topic;
     NodeId unit = no_node;  // whose commands these are: the machine may later be given another's bundle
-    std::string boot;       // of the machine, when this was saved
+    std::optional<UnitGeneration> generation;  // of its bundle
+    bool has_whole_record = false;  // it has once read to the log's end, so it knows what has moved since
+    std::string boot;               // of the machine, when this was saved
     // Every command through the last has been read. The others are to go back to, if the node gives up the
     // history of that one.
     std::vector<std::string> cursors;
@@ -32,7 +34,8 @@ struct TopicState {
     LogIndex incident = 0;    // it has dropped the commands up to here
     std::string timely;  // from 3.0.0: the cursor of a command that came before its expiry, and may be unread
     std::string begun;   // the cursor of an unsafe move which may have happened
-    Bytes last_unsafe;   // the text of the last move that it began, unless that was safe
+    Traces traces;
+    std::vector<std::string> events;  // that its node has yet to take
 
     [[nodiscard]] std::optional<bool> was_done(const std::string& cursor) const;
 };

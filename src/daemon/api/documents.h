@@ -22,6 +22,8 @@ using Document = nlohmann::ordered_json;
 // Rounded up to a tenth.
 [[nodiscard]] Document seconds_or_null(std::optional<Duration> duration);
 
+// Its span, giver and urgency.
+void add_giving(Document& document, const Entry& entry);
 [[nodiscard]] Document entry_document(MeshId mesh, const Entry& entry, const Freshness& freshness);
 [[nodiscard]] Document command_document(const NodeConfig& console, const CommandReport& report,
                                         const RosterLog& roster);

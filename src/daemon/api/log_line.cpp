@@ -63,22 +63,6 @@ void read_address(const nlohmann::json& document, Entry& entry) {
     entry.overtaken = document.value("overtaken", std::vector<RetryTag>{});
 }
 
-// The topic that a line gives an entry with no span is only what its words suggest.
-void read_giving(const nlohmann::json& document, Entry& entry) {
-    if (const nlohmann::json span = document.value("span", nlohmann::json{}); !span.is_null()) {
-        read_if_given(span, "start", entry.span.emplace(Span{.end = span.at("end")}).start);
-        for (const nlohmann::json& other : span.value("on_clocks", nlohmann::json::array())) {
-            entry.span->on_clocks.push_back({.clock = other.at("clock"), .end = other.at("end")});
-            read_if_given(other, "start", entry.span->on_clocks.back().start);
-        }
-        entry.topic = document.at("topic").is_null() ? "" : document.at("topic");
-        entry.urgent = document.at("urgent");
-    }
-    if (const nlohmann::json giver = document.value("giver", nlohmann::json{}); !giver.is_null()) {
-        entry.giver = Giver{giver.at("name"), giver.at("count"), giver.at("token")};
-    }
-}
-
 // A zone's members are no part of its entry.
 void read_superseding(const nlohmann::json& document, Entry& entry) {
     std::optional<std::set<NodeId>> units;
@@ -118,6 +102,22 @@ Freshness freshness_in(const nlohmann::json& document) {
 }
 
 }  // namespace
+
+// The topic that a line gives an entry with no span is only what its words suggest.
+void read_giving(const nlohmann::json& document, Entry& entry) {
+    if (const nlohmann::json span = document.value("span", nlohmann::json{}); !span.is_null()) {
+        read_if_given(span, "start", entry.span.emplace(Span{.end = span.at("end")}).start);
+        for (const nlohmann::json& other : span.value("on_clocks", nlohmann::json::array())) {
+            entry.span->on_clocks.push_back({.clock = other.at("clock"), .end = other.at("end")});
+            read_if_given(other, "start", entry.span->on_clocks.back().start);
+        }
+        entry.topic = document.at("topic").is_null() ? "" : document.at("topic");
+        entry.urgent = document.at("urgent");
+    }
+    if (const nlohmann::json giver = document.value("giver", nlohmann::json{}); !giver.is_null()) {
+        entry.giver = Giver{giver.at("name"), giver.at("count"), giver.at("token")};
+    }
+}
 
 LogLine parse_log_line(std::string_view line) {
     try {

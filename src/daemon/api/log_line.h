@@ -13,6 +13,8 @@ struct LogLine {
     Freshness freshness;
     std::optional<EntryRecord> record;
 };
+// What add_giving() wrote, and the topic.
+void read_giving(const nlohmann::json& document, Entry& entry);
 // Throws InputError.
 [[nodiscard]] LogLine parse_log_line(std::string_view line);
 

@@ -12,6 +12,7 @@
 #include "core/service/receipt/own_commands.h"
 #include "daemon/api/documents.h"
 #include "daemon/api/target_words.h"
+#include "daemon/host/own_line.h"
 #include "daemon/words/instruction.h"
 #include "table/text.h"
 
@@ -131,13 +132,14 @@ void LogRoutes::read(const HttpRequest& request, const ExchangePointer& exchange
 }
 
 void LogRoutes::read_inbox(const HttpRequest& request, const ExchangePointer& exchange) {
-    const QueryOptions options{request, {"after", "follow", "stale", "serves"}};
+    const QueryOptions options{request, {"after", "follow", "stale", "serves", "superseded"}};
     const std::optional<std::string> served = options.text("serves");
     const std::string topic = served ? read_topic(*served) : "";
     own_.attend(topic);
     begin({.exchange = exchange,
            .inbox = InboxPlace{options.text("after").value_or("")},
            .serves = topic,
+           .takes_superseded = options.flag("superseded"),
            .filter = {.unit = host_.config().id}},
           options);
 }
@@ -430,7 +432,7 @@ bool LogRoutes::is_for_inbox(Reader& reader, const Entry& entry) const {
     InboxPlace& inbox = reader.inbox.value();
     inbox.reach(entry.index, cursor_text({host_.config().mesh, entry.index, entry.hash}));
     if (is_superseded_at(entry, host_.config().id)) {
-        return false;
+        return reader.takes_superseded && is_superseded_safe(entry, host_.config().id);
     }
     if (entry.verdict == Verdict::applies && entry.authenticated) {
         inbox.note_given(entry.index, instruction_of(entry).topic);
@@ -455,13 +457,8 @@ std::string LogRoutes::lines_of(Reader& reader, const std::vector<Entry>& entrie
         if (reader.inbox) {
             document["cursor"] = reader.inbox->cursor_for(document.at("cursor"));
         }
-        if (const NodeId self = host_.config().id; std::ranges::count(entry.targets, self) > 0) {
-            document["own_name"] = text_or_null(host_.node().roster().name_at(self, entry.index));
-            document["came_in_time"] = host_.node().own_commands().came_in_time(entry.index);
-        }
-        if (const std::optional<Outcome> outcome = host_.node().reported_outcome(entry.index)) {
-            document["reported"] = word_for(*outcome);
-        }
+        add_own_fields(document, host_.node(), std::bind_front(&NodeHost::read, &host_, now),
+                       host_.config().id, entry);
         if (reader.with_record) {
             add_record(document, logbook_.record_of(entry));
             document["names"] = names_in(entry, host_.node().roster());

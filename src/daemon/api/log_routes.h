@@ -33,6 +33,7 @@ private:
         bool follows = false;
         std::optional<InboxPlace> inbox;
         std::string serves;                       // the one topic that it carries out; empty for all
+        bool takes_superseded = false;            // those that may be the unit's safe action
         bool may_wait = false;                    // as in Interest
         std::optional<LogIndex> newest_unjudged;  // of those that an inbox has left out
         LogIndex incident_began_at = 0;           // when the reading began

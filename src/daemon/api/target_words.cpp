@@ -65,8 +65,9 @@ void add_members(const std::vector<std::string>& zones, const RosterLog& roster,
 
 std::string with_reason(std::string words, const CommandUpdate& progress, NodeId target) {
     const auto reason = progress.reasons.find(target);
-    return reason == progress.reasons.end() ? std::move(words)
-                                            : fmt::format("{} ({})", words, printable(reason->second));
+    const bool is_plain = reason == progress.reasons.end() ||
+                          std::ranges::count(progress.receipts, Receipt{target, ReceiptState::cancelled}) > 0;
+    return is_plain ? std::move(words) : fmt::format("{} ({})", words, printable(reason->second));
 }
 
 std::string list_of(const auto& is_wanted, const CommandUpdate& progress, const Directory& directory) {

@@ -5,6 +5,7 @@
 #include <boost/algorithm/string.hpp>
 #include <nlohmann/json.hpp>
 #include <set>
+#include <utility>
 
 #include "core/base/require.h"
 #include "core/base/short_text.h"
@@ -46,6 +47,7 @@ public:
         }
         return word;
     }
+    [[nodiscard]] bool is_at_end() const { return place_ >= text_.size(); }
 
 private:
     [[nodiscard]] bool is_one_of(std::string_view letters, std::size_t place) const {
@@ -169,7 +171,36 @@ void read_text(Instruction& instruction, Words words) {
     }
 }
 
+// Other words may follow the action, and a unit's name may be several.
+void read_loose_text(Instruction& instruction, Words words) {
+    while (plain_action(words.next()) != instruction.action && !words.is_at_end()) {
+    }
+    std::string unit;
+    for (std::string word = words.next(); !word.empty(); word = words.next()) {
+        const std::size_t sign = word.find('=');
+        unit += " " + word.substr(0, sign);
+        if (sign != std::string::npos) {
+            add_start(instruction, std::exchange(unit, ""), parse_number<double>(word.substr(sign + 1)));
+        }
+    }
+}
+
 }  // namespace
+
+Instruction read_loosely(ByteView payload, std::string_view topic) {
+    Instruction instruction = read_instruction(payload, topic);
+    if (std::string ignored;
+        instruction.fault.empty() || instruction.action.empty() || object_in(payload, ignored).is_object()) {
+        return instruction;
+    }
+    instruction.fault.clear();
+    try {
+        read_loose_text(instruction, Words{payload});
+    } catch (const InputError&) {
+        instruction.start_s.clear();
+    }
+    return instruction;
+}
 
 std::string read_topic(std::string_view word) {
     std::string topic = topic_of_word(word);
@@ -216,16 +247,25 @@ Instruction read_instruction(ByteView payload, std::string_view topic) {
     return instruction;
 }
 
+bool is_usually_safe(std::string_view action) {
+    return action == "close" || action == "stop";
+}
+
 Instruction instruction_of(const Entry& entry) {
+    const auto read = [&](const std::string& topic) {
+        const Instruction strict = read_instruction(entry.payload, topic);
+        return !strict.fault.empty() && is_usually_safe(strict.action) ? read_loosely(entry.payload, topic)
+                                                                       : strict;
+    };
     if (entry.span || (entry.targets.empty() && !entry.zone)) {
-        return read_instruction(entry.payload, entry.topic);
+        return read(entry.topic);
     }
     // Its readers must agree, and a relay knows no kind but its own.
     const auto reads_as_one = [&](const std::string& topic) {
         return topic == gate_topic || topic == siren_topic ||
                read_instruction(entry.payload, topic).fault.empty();
     };
-    return read_instruction(entry.payload, topic_in(entry.payload, reads_as_one));
+    return read(topic_in(entry.payload, reads_as_one));
 }
 
 std::optional<double> start_for(const Instruction& instruction, NodeId id, std::string_view name) {

@@ -30,6 +30,10 @@ struct Instruction {
                                    const std::function<bool(const std::string& topic)>& is_at_a_target);
 
 [[nodiscard]] Instruction read_instruction(ByteView payload, std::string_view topic);
+// Releases before 4.0.0 let any words follow a safe action, and their commands may be logged or queued.
+[[nodiscard]] Instruction read_loosely(ByteView payload, std::string_view topic);
+// For a reader that does not know a unit's safe action.
+[[nodiscard]] bool is_usually_safe(std::string_view action);
 // An entry of an earlier release has no topic but in its words.
 [[nodiscard]] Instruction instruction_of(const Entry& entry);
 

@@ -7,8 +7,7 @@
 #include "cli/frame/command.h"
 #include "core/replica/log/log_records.h"
 #include "core/service/read/cursor.h"
-#include "core/service/receipt/own_commands.h"
-#include "daemon/api/documents.h"
+#include "daemon/host/own_line.h"
 
 namespace emberline {
 namespace {
@@ -47,10 +46,7 @@ struct Routes {
 
     [[nodiscard]] std::string line_of(const Entry& entry) const {
         Document line = entry_document(host.config().mesh, entry, node.freshness(now, entry));
-        line["came_in_time"] = node.own_commands().came_in_time(entry.index);
-        if (const std::optional<Outcome> outcome = node.reported_outcome(entry.index)) {
-            line["reported"] = *outcome == Outcome::done ? "done" : "failed";
-        }
+        add_own_fields(line, node, std::bind_front(&Node::read, &node, now), host.config().id, entry);
         return to_line(line);
     }
 
@@ -67,13 +63,15 @@ struct Routes {
                 return refusal("refilling");
             }
             auto* const delivery = std::get_if<service::Delivery>(&reading);
-            if (delivery == nullptr || (is_inbox && is_superseded_at(delivery->entry, self))) {
+            if (delivery == nullptr) {
                 continue;
             }
             const Entry entry = std::move(*delivery).settle();
-            if (!is_inbox || (entry.verdict == Verdict::applies && entry.authenticated)) {
+            if (!is_inbox || (entry.verdict == Verdict::applies && entry.authenticated) ||
+                is_superseded_safe(entry, self)) {
                 lines += line_of(entry);
-            } else if (entry.verdict == Verdict::unknown || entry.verdict == Verdict::unproven) {
+            } else if (!is_superseded_at(entry, self) &&
+                       (entry.verdict == Verdict::unknown || entry.verdict == Verdict::unproven)) {
                 end["newest_unjudged"] = index;
             }
         }
@@ -145,16 +143,16 @@ void SimulatedGate::start() {
         return true;
     };
     boot_ = mesh_.host(unit_).boots();
-    actuator_ =
-        std::make_unique<act::Actuator>(act::Topic::declare(gate_topic, "open,close", "close"), std::nullopt,
-                                        act::parse_topic_state(file_).value_or(act::TopicState{}),
-                                        act::Surroundings{.node = call,
-                                                          .run = move,
-                                                          .save = save,
-                                                          .now_s = [this] { return to_seconds(mesh_.now()); },
-                                                          .note = [](const std::string&) {},
-                                                          .raise_event = [](const std::string&) {},
-                                                          .boot = std::to_string(boot_)});
+    actuator_ = std::make_unique<act::Actuator>(
+        act::Topic::declare(gate_topic, "open,close", "close"), std::nullopt,
+        act::parse_topic_state(file_).value_or(act::TopicState{}),
+        act::Surroundings{.node = call,
+                          .run = move,
+                          .save = save,
+                          .now_s = [this] { return to_seconds(mesh_.now()); },
+                          .note = [](const std::string&) {},
+                          .raise_event = [](const std::string&) { return true; },
+                          .boot = std::to_string(boot_)});
 }
 
 void SimulatedGate::step() {

@@ -120,13 +120,25 @@ def a_move_has_its_command(past: Past) -> Findings:
         yield None if is_right else f"unit {move['node']} did '{move['action']}' for {name}"
 
 
+def is_lost_at(past: Past, move: Event) -> bool:
+    return move["node"] in (past.entries.get(move["command"], {}).get("superseded_at") or [])
+
+
 def moves_follow_the_log(past: Past) -> Findings:
-    """New hardware may take up an older "close" while it cannot check the command after that."""
+    """New hardware may take up an older "close" while it cannot check the command after that.
+
+    A superseded command moves a unit only if it is safe, and then in the order in which the two were given.
+    """
     for node in {move["node"] for move in past.all["move"]}:
-        for first, second in pairwise(move for move in past.all["move"] if move["node"] == node):
-            is_right = past.places.get(first["command"], 0) <= past.places.get(second["command"], 0) or (
-                first["hardware"] != second["hardware"] and second["action"] == "close"
-            )
+        moves = [move for move in past.all["move"] if move["node"] == node]
+        for move in moves:
+            is_right = move["action"] in ("close", "stop") or not is_lost_at(past, move)
+            yield None if is_right else f"unit {node} did {move['command']}, which is superseded there"
+        for first, second in pairwise(moves):
+            in_order = past.places.get(first["command"], 0) <= past.places.get(second["command"], 0)
+            if is_lost_at(past, first) or is_lost_at(past, second):
+                in_order = not past.is_surely_later(first, second) or second["action"] == "stop"
+            is_right = in_order or (first["hardware"] != second["hardware"] and second["action"] == "close")
             yield None if is_right else f"unit {node} did {second['command']} after the later {first['command']}"
 
 

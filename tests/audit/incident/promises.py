@@ -188,6 +188,8 @@ def whoever_loses_is_told(past: Past) -> Findings:
         entry = past.counted.get(answer["name"])
         if entry and answer["receipts"] and not past.may_be_given_up(answer["node"], answer["answered"]):
             lost = past.lost_at[entry["hash"]]
+            if past.commands[answer["name"]]["action"] == "close":  # Its gate has the last word.
+                lost = lost - {one["target"] for one in answer["receipts"] if one["state"] in ("done", "failed")}
             if answer["kind"] == "listed" and answer["state"] == "accepted":
                 yield unless(lost == set(answer["superseded_at"] or []), f"{answer} is superseded at {lost}")
             elif answer["status"] == 200 and answer.get("wait") in ("accepted", "confirmed"):
@@ -202,18 +204,25 @@ def whoever_loses_is_told(past: Past) -> Findings:
 
 
 def gates_move_in_the_order_of_the_log(past: Past) -> Findings:
-    """And only for what stands there. A gate that was lost may have moved for what was given up."""
+    """And only for what stands there, or for a superseded "close" in the order of its giving.
+
+    A gate that was lost may have moved for what was given up.
+    """
     for gate in past.all["field"][0]["gates"]:
         places = {entry["name"]: entry["index"] for entry in past.standing(gate)}
+        late = {entry["name"] for entry in past.at_gate(gate)
+                if entry["name"] not in places and past.commands[entry["name"]]["action"] == "close"}
         moves = [move for move in past.all["move"] if move["node"] == gate
                  and not (gate in past.loss["nodes"] and move["real"] > past.loss["real"] - RECOVERY_S)]
         for move in moves:
-            yield unless(move["name"] in places and past.commands[move["name"]]["action"] == move["action"],
+            yield unless(move["name"] in {*places, *late} and past.commands[move["name"]]["action"] == move["action"],
                          f"{move} has no command that stands")
         for before, move in itertools.pairwise(moves):
             is_new = any(one["node"] == gate and one["real"] < move["real"] for one in past.all["emptied"])
-            yield unless(places.get(before["name"], 0) <= places.get(move["name"], 0) or
-                         (is_new and move["action"] == "close"), f"{move} follows {before}")
+            in_order = places.get(before["name"], 0) <= places.get(move["name"], 0)
+            if late & (names := {before["name"], move["name"]}) and names <= set(past.counted):
+                in_order = not is_surely_later(past.counted[before["name"]], past.counted[move["name"]])
+            yield unless(in_order or (is_new and move["action"] == "close"), f"{move} follows {before}")
 
 
 def confirmed_means_moved(past: Past) -> Findings:

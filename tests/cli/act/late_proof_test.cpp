@@ -76,6 +76,7 @@ TEST(SwappedGate, AnOpenThatWasRefusedStaysSoAfterASwap) {
 
 TEST(SwappedGate, AnswersACommandThatOnlyWaitedAtItsConsoleDuringTheSwap) {
     UnitRig gate;
+    gate.swap();
     gate.status["installed"] = 5;
     for (const int stamp : {5, 6}) {
         gate.add("open", {{"before_installation", true}, {"stamp", stamp}, {"waited_s", 255}});

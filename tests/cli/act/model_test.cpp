@@ -23,7 +23,7 @@ struct Given {
 };
 
 // It knows nothing of cursors, files or waits.
-Given* wanted(std::vector<Given>& log, int now_s) {
+Given* wanted(std::vector<Given>& log, int now_s, bool once) {
     bool bars_unsafe = false;
     bool bars_safe = false;
     int calling_off_s = std::numeric_limits<int>::max();
@@ -45,7 +45,7 @@ Given* wanted(std::vector<Given>& log, int now_s) {
             return nullptr;
         }
         bars_unsafe = true;
-        bars_safe |= one->is_of_old_unit;
+        bars_safe |= one->is_of_old_unit && (!once || one->sort == Sort::safe);  // no sound ends a stop
     }
     return nullptr;
 }
@@ -72,7 +72,7 @@ public:
                 fault == Fault::pause && after_s > 0 && after_s < 13 ? Json("voters") : Json{};
             unit_.step();
         }
-        check(wanted(log_, now_s));
+        check(wanted(log_, now_s, unit_.topic.once));
     }
 
     // The node gives up the end of its log, and every start time then passes.
@@ -93,7 +93,8 @@ public:
             EXPECT_TRUE(one.sort == Sort::safe || one.stamp_s + one.start_s >= round * round_s) << index;
             EXPECT_FALSE(unit_.topic.once && one.is_done) << index;
         }
-        if (const Given* const want = wanted(log_, end_s); want != nullptr && !unit_.topic.once) {
+        if (const Given* const want = wanted(log_, end_s, unit_.topic.once);
+            want != nullptr && !unit_.topic.once) {
             EXPECT_TRUE(want->sort != Sort::safe || (!unit_.moves.empty() && unit_.moves.back() == "close"));
             EXPECT_TRUE(want->sort == Sort::safe || !want->is_done || unit_.moved.empty());
         }

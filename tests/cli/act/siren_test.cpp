@@ -100,6 +100,50 @@ TEST_F(Siren, ACallOffCutsItsSoundShort) {
     EXPECT_EQ(std::pair(moves, reports), std::pair(Words{"sound", "stop"}, Words{"1 done", "3 done"}));
 }
 
+TEST_F(Siren, SoundsUntilTheLastOfItsPlansIsCalledOff) {
+    keeps_moving = [&] {
+        if (++now_s == 10) {
+            add("sound: run 8 step 1");
+        } else if (now_s == 100 || now_s == 150) {
+            add(now_s == 100 ? "siren call-off: run 7 step 1" : "siren call-off: run 8 step 1");
+        }
+        return moves.size() == 1 && now_s < 300;
+    };
+    add("sound: run 7 step 1");
+    step();
+    step();
+    EXPECT_NEAR(now_s, 150, 5);
+    EXPECT_EQ(moves, (Words{"sound", "stop"}));
+    EXPECT_EQ(reports, (Words{"1 done", "2 done", "3 done", "4 done"}));
+}
+
+TEST_F(Siren, PlaysOnceMoreForASoundThatJoinedNearTheEnd) {
+    keeps_moving = [&] {
+        if (++now_s == 25) {
+            add("sound: run 8 step 1");
+        }
+        return now_s < 30.0 * static_cast<double>(moves.size());
+    };
+    add("sound: run 7 step 1");
+    step();
+    step();
+    EXPECT_EQ(std::pair(moves, reports), std::pair(Words{"sound", "sound"}, Words{"1 done", "2 done"}));
+}
+
+TEST_F(Siren, TellsOfAFailureOnceItsNodeIsBack) {
+    program_failure = "program ended with 1";
+    keeps_moving = [&] {
+        is_silent = now_s > 5;
+        return ++now_s < 9;
+    };
+    add("sound");
+    EXPECT_ANY_THROW(step());
+    is_silent = false;
+    restart();
+    step_at({20, 30});
+    EXPECT_EQ(events, Words{"program ended with 1"});
+}
+
 TEST_F(Siren, IsDoneWhileItSoundsAndALaterFailureIsAnEvent) {
     program_failure = "program ended with 1";
     keeps_moving = [&] {
@@ -128,6 +172,7 @@ TEST_F(Siren, ThatIsKilledAsItSoundsStaysDone) {
     restart();
     step_at({10, 40});
     EXPECT_EQ(std::pair(moves, reports), std::pair(Words{"sound"}, Words{"1 done"}));
+    EXPECT_EQ(events, Words{"siren was interrupted"});
 }
 
 TEST_F(Siren, WaitsForItsTurnAcrossAKillAndMayOutlastItsExpiry) {

@@ -37,16 +37,21 @@ public:
     }
 
     void restart() {
-        actuator_.emplace(
-            topic, late_max_s, parse_topic_state(saved).value_or(TopicState{}),
-            Surroundings{.node = std::bind_front(&UnitRig::call, this),
-                         .run = std::bind_front(&UnitRig::run, this),
-                         .save = std::bind_front(&UnitRig::save, this),
-                         .now_s = [this] { return now_s; },
-                         .note = [](const std::string&) {},
-                         .raise_event = [this](const std::string& text) { events.push_back(text); },
-                         .boot = boot,
-                         .sense = sense});
+        actuator_.emplace(topic, late_max_s, parse_topic_state(saved).value_or(TopicState{}),
+                          Surroundings{.node = std::bind_front(&UnitRig::call, this),
+                                       .run = std::bind_front(&UnitRig::run, this),
+                                       .save = std::bind_front(&UnitRig::save, this),
+                                       .now_s = [this] { return now_s; },
+                                       .note = [](const std::string&) {},
+                                       .raise_event =
+                                           [this](const std::string& text) {
+                                               if (!is_silent) {
+                                                   events.push_back(text);
+                                               }
+                                               return !is_silent;
+                                           },
+                                       .boot = boot,
+                                       .sense = sense});
     }
 
     void reboot() {
@@ -233,7 +238,7 @@ private:
             if (entry["targets"].empty()) {
                 continue;
             }
-            if (!is_inbox || entry["verdict"] == "applies") {
+            if (!is_inbox || entry["verdict"] == "applies" || entry.contains("counts_if_safe")) {
                 reply.body += shown(entry).dump() + '\n';
             } else if (entry["verdict"] == "unknown" || entry["verdict"] == "unproven") {
                 end["newest_unjudged"] = entry["index"];

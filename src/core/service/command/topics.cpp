@@ -50,6 +50,17 @@ bool is_call_off(std::string_view topic, std::string_view text) {
     return text.starts_with(std::string{topic} + ' ' + std::string{call_off_action} + ": ");
 }
 
+bool may_be_safe(std::string_view topic, ByteView payload) {
+    constexpr std::array<std::string_view, 5> actions{"open", "sound", "close", "stop", "call"};
+    const std::locale& plain = std::locale::classic();
+    std::vector<std::string> words;
+    boost::split(words, boost::to_lower_copy(std::string{payload.begin(), payload.end()}, plain),
+                 !boost::is_alpha(plain));
+    const auto action = std::ranges::find_first_of(words, actions);
+    return !topic.empty() && sets_something(topic) &&
+           (action == words.end() || (*action != "open" && *action != "sound"));
+}
+
 std::string remark_in(std::string_view text) {
     return std::string{text.substr(std::min(text.find(": "), text.size()))};
 }

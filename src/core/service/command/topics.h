@@ -10,8 +10,13 @@ inline constexpr std::string_view test_ending = "-test";
 // In any topic, this moves nothing. A unit drops the earlier commands with its remark that it still holds.
 inline constexpr std::string_view call_off_action = "call-off";
 
-// Whether the command is just "TOPIC call-off: remark". The core reads no other words.
+// Whether the command is just "TOPIC call-off: remark".
 [[nodiscard]] bool is_call_off(std::string_view topic, std::string_view text);
+// Whether a unit may carry the command out though it is superseded there, as its safe action. Only the unit
+// knows which that is, so this rules out just what plainly opens or sounds.
+[[nodiscard]] bool may_be_safe(std::string_view topic, ByteView payload);
+// A unit's reason for not carrying out a command that is superseded there.
+inline constexpr std::string_view superseded_reason = "superseded";
 // From the colon on; empty if it has none.
 [[nodiscard]] std::string remark_in(std::string_view text);
 

@@ -93,6 +93,10 @@ bool OwnCommands::came_in_time(LogIndex index) const {
     return timely_.contains(index) && timely_.at(index) == mark_at(index);
 }
 
+bool OwnCommands::may_be_forgotten(LogIndex index) const {
+    return timely_.size() >= kept_max && index < timely_.begin()->first;
+}
+
 std::optional<LogIndex> OwnCommands::newest_skipped(std::string_view topic) const {
     for (const auto& [index, code] : skipped_ | std::views::reverse) {
         if (index < log_.first_index() &&

@@ -25,6 +25,8 @@ public:
 
     // It has an expiry, which had not surely passed when it was delivered here. The newest are kept.
     [[nodiscard]] bool came_in_time(LogIndex index) const;
+    // It is older than all that are kept, and may have been among them.
+    [[nodiscard]] bool may_be_forgotten(LogIndex index) const;
     // A console awaits its receipt, and this node has started after it. That is hearsay.
     [[nodiscard]] std::optional<LogIndex> newest_skipped(std::string_view topic = {}) const;  // or of any
 

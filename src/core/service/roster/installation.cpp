@@ -10,10 +10,21 @@ namespace emberline {
 
 namespace {
 constexpr const char* installed_key = "installed";  // empty until it is dated
+constexpr const char* generation_key = "installed/generation";
 }  // namespace
 
-Installation::Installation(const Records& records, WriteQueue& writes, Pace pace, Stamp commit_point)
+Installation::Installation(const Records& records, WriteQueue& writes, Pace pace, Stamp commit_point,
+                           std::optional<UnitGeneration> generation)
     : writes_(writes), pace_(pace), is_rejoining_(records.contains(rejoining_key)) {
+    const auto served = number_at(records, generation_key, std::numeric_limits<UnitGeneration>::max());
+    if (generation && served != generation) {
+        writes_.put(generation_key, number_record(*generation));
+        if (served) {  // another unit has had its id meanwhile
+            is_first_boot_ = true;
+            writes_.put(installed_key, Bytes{});
+            return;
+        }
+    }
     if (const auto record = records.find(installed_key); record != records.end()) {
         age_ = FolderAge::read(record->second, commit_point, pace);
         return;

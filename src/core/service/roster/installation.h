@@ -5,13 +5,13 @@
 
 namespace emberline {
 
-// When this node's data folder began. A unit that replaces another gets the whole log, and its
-// application must not take the old unit's commands for its own.
+// When this node's data folder began, or came to serve a bundle of another generation. A unit that replaces
+// another gets the whole log, and its application must not take the old unit's commands for its own.
 class Installation {
 public:
-    // `commit_point` is the one in those records. Only a running node needs it.
-    Installation(const Records& records, WriteQueue& writes, Pace pace,
-                 Stamp commit_point = clock_offset_max);
+    // `commit_point` is the one in those records. Only a running node needs it, and `generation`.
+    Installation(const Records& records, WriteQueue& writes, Pace pace, Stamp commit_point = clock_offset_max,
+                 std::optional<UnitGeneration> generation = {});
 
     // No entry with a later stamp can have reached an earlier folder. Nothing until the node is first
     // current.

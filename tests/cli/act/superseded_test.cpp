@@ -1,0 +1,162 @@
+// A safe action that is superseded, and what a unit remembers of the moves that it has made.
+#include "cli/act/unit_rig.h"
+
+namespace emberline::act {
+namespace {
+
+using testing::IsEmpty;
+using testing::UnorderedElementsAre;
+
+Json given_at(Stamp time, const Json& more = Json::object()) {
+    Json fields{{"span", {{"start", time}, {"end", time}}}};
+    fields.update(more);
+    return fields;
+}
+
+Json superseded(Stamp time, bool counts = true) {
+    return given_at(time, {{"verdict", "superseded"}, {"superseded_at", {4}}, {"counts_if_safe", counts}});
+}
+
+TEST(SupersededClose, IsCarriedOutIfNoLaterCommandIs) {
+    for (const auto& [winner, expiry] : {std::pair{"gate clsoe", "live"},
+                                         {"close", "expired"},
+                                         {"open", "expired"},
+                                         {"close *=3600", "live"}}) {
+        UnitRig gate;
+        gate.add(winner, given_at(200, {{"expiry", expiry}}));
+        gate.step();
+        gate.restart();
+        gate.add("close", superseded(100));
+        gate.step();
+        EXPECT_EQ(gate.moved, std::vector<LogIndex>{2}) << winner;
+        EXPECT_EQ(gate.reports.back(), "2 done");
+    }
+}
+
+TEST(SupersededClose, UndoesNoLaterMoveThoughThatIsNoLongerInForce) {
+    UnitRig gate;
+    gate.add("open", given_at(200));
+    gate.step();
+    gate.add("gate clsoe", given_at(300));
+    gate.step();
+    gate.restart();
+    gate.add("close", superseded(100));
+    gate.step_at({1, 30});
+    EXPECT_EQ(gate.moves, Words{"open"});
+    EXPECT_EQ(gate.reports.back(), "3 superseded");
+}
+
+TEST(SupersededClose, OfAnEarlierIncidentIsOnlyAnswered) {
+    UnitRig gate;
+    gate.add("close", superseded(100, false));
+    gate.step_at({1, 30});
+    EXPECT_EQ(std::pair(gate.moves, gate.reports), std::pair(Words{}, Words{"1 superseded"}));
+}
+
+TEST(SupersededClose, ThatIsASecondTryOfAStepWaitsForNothing) {
+    UnitRig gate;
+    gate.add("close *=600: run 7 step 1", given_at(100));
+    gate.add("close *=5: run 7 step 1", superseded(100));
+    gate.step_at({1, 30});
+    EXPECT_EQ(std::pair(gate.moves, gate.reports), std::pair(Words{}, Words{"2 superseded"}));
+}
+
+TEST(SupersededClose, StaysCalledOffThoughItsCallOffCameFirst) {
+    UnitRig gate;
+    gate.add("gate call-off: run 7 step 1", given_at(200));
+    gate.step();
+    gate.restart();
+    gate.add("close: run 7 step 1", superseded(100));
+    gate.step_at({1, 30});
+    EXPECT_THAT(gate.moves, IsEmpty());
+}
+
+TEST(CallOff, OfOnePlanLeavesAnothersOpen) {
+    UnitRig gate;
+    gate.add("open *=40: run 7 step 1");
+    gate.add("close *=600: run 8 step 1");
+    gate.step();
+    gate.add("gate call-off: run 8 step 1");
+    gate.step();
+    gate.status["mesh_time"] = 40;
+    gate.step_at({30, 31});
+    EXPECT_EQ(gate.moves, Words{"open"});
+}
+
+TEST(CallOff, LeavesANewGateTheCloseThatWasDueBeforeIt) {
+    UnitRig gate;
+    gate.add("close: run 7 step 1", {{"stamp", 1}});
+    gate.step();
+    gate.add("gate call-off: run 7 step 1", {{"stamp", 5}});
+    gate.step();
+    gate.swap();
+    gate.step_at({1, 10, 30});
+    EXPECT_EQ(gate.moves, (Words{"close", "close"}));
+}
+
+TEST(CallOff, SoundsNoSirenWhoseSafeActionIsToSound) {
+    Topic topic = siren_topic();
+    topic.safe = "sound";
+    UnitRig siren{topic};
+    siren.add("siren call-off: run 7 step 1");
+    siren.step_at({1, 30});
+    EXPECT_EQ(siren.moves, Words{"stop"});
+}
+
+TEST(EmptiedGate, TakesACloseThatItMissedSinceItsFileShowsThatNothingHasMoved) {
+    UnitRig gate;
+    gate.add("close", {{"before_installation", true}});
+    gate.add("open", {{"before_installation", true}, {"expiry", "expired"}});
+    gate.restart_node();
+    gate.step_at({1, 10, 30});
+    EXPECT_EQ(gate.moves, Words{"close"});
+    EXPECT_THAT(gate.reports, UnorderedElementsAre("1 done", "2 older than this unit"));
+}
+
+TEST(ReturningGate, RestoresNoOpenOfAnEarlierGeneration) {
+    UnitRig gate;
+    gate.add("open");
+    gate.step();
+    gate.status["generation"] = 2;
+    gate.log[0]["before_installation"] = true;
+    gate.reboot();
+    gate.step_at({1, 10, 30});
+    EXPECT_EQ(gate.moves, Words{"open"});
+}
+
+TEST(Close, InAnEarlierReleasesWordsIsCarriedOut) {
+    for (const auto& [text, report] : {std::pair{"close gate 7", "1 done"},
+                                       {"Gate: close, now!", "1 done"},
+                                       {"close *=5 after the convoy", "1 done"},
+                                       {"close Ridge 4=60", ""},
+                                       {"open gate 7", "1 not understood"}}) {
+        UnitRig gate;
+        gate.add(text, {{"span", nullptr}});
+        gate.step();
+        EXPECT_EQ(gate.reports.empty() ? "" : gate.reports.back(), report) << text;
+    }
+}
+
+TEST(Close, WhoseArrivalTheNodeHasForgottenIsCarriedOut) {
+    UnitRig gate;
+    gate.add("close", {{"expiry", "expired"}, {"came_in_time", nullptr}});
+    gate.step();
+    EXPECT_EQ(gate.reports, Words{"1 done"});
+}
+
+TEST(Close, AwaitsItsSensorThoughAnotherCloseComes) {
+    UnitRig gate;
+    gate.sense = [&] {
+        if (!gate.moves.empty() && ++gate.now_s == 3) {
+            gate.add("close");
+        }
+        return gate.now_s < 8 ? "open" : "closed";
+    };
+    gate.restart();
+    gate.add("close");
+    gate.step();
+    EXPECT_EQ(gate.reports, Words{"1 done"});
+}
+
+}  // namespace
+}  // namespace emberline::act
