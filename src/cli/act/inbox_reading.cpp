@@ -50,7 +50,7 @@ double since_stamp_min_of(const Json& entry) {
 Sighting sighting_of(const Json& entry, const Entry& read, const NodeView& view) {
     const Stamp stamp = entry.at("stamp");
     // One that only waited at its console meanwhile has reached no earlier unit.
-    const bool is_later = view.installed && stamp > *view.installed;
+    const bool is_later = view.installed && stamp > *view.installed && !entry.contains("before_enrolment");
     const bool is_superseded = entry.contains("counts_if_safe");
     Sighting seen{
         .given = giving_of(read),

@@ -9,6 +9,7 @@
 #include "core/base/require.h"
 #include "core/base/short_text.h"
 #include "core/service/console/command_record.h"
+#include "core/service/console/superseded_safe.h"
 #include "core/service/console/tagging.h"
 #include "daemon/api/command_topic.h"
 #include "daemon/api/log_routes.h"
@@ -18,6 +19,8 @@
 namespace emberline {
 namespace {
 
+// A unit's own program may never answer a superseded command, and its sender must soon know to give it again.
+constexpr std::chrono::seconds last_word_patience{10};
 constexpr std::uint64_t listed_default = 100;
 constexpr std::chrono::milliseconds condition_poll_gap{100};
 // A follower further behind has missed commands that the console has forgotten, and is cut off.
@@ -289,7 +292,7 @@ void CommandRoutes::show(const HttpRequest& request, Ticket ticket, const Exchan
 
 void CommandRoutes::start_waiting(const std::shared_ptr<Waiter>& waiter, Ticket ticket) {
     waiter->ticket = ticket;
-    if (!answer(*waiter, false)) {
+    if (!answer(waiter, false)) {
         waiter->exchange->after(std::chrono::ceil<std::chrono::milliseconds>(waiter->patience),
                                 [this, waiter] { end_wait(waiter); });
     }
@@ -303,12 +306,13 @@ void CommandRoutes::end_wait(const std::shared_ptr<Waiter>& waiter) {
         report->progress.state == CommandState::saving) {
         waiter->exchange->after(condition_poll_gap, [this, waiter] { end_wait(waiter); });
     } else {
-        answer(*waiter, true);
+        answer(waiter, true);
     }
 }
 
 // False if there is nothing to say yet.
-bool CommandRoutes::answer(const Waiter& waiter, bool out_of_time) {
+bool CommandRoutes::answer(const std::shared_ptr<Waiter>& held, bool out_of_time) {
+    Waiter& waiter = *held;
     const Ticket ticket = waiter.ticket.value();
     const std::optional<CommandReport> report = host_.command(ticket);
     if (!report) {
@@ -319,6 +323,15 @@ bool CommandRoutes::answer(const Waiter& waiter, bool out_of_time) {
     }
     const GoalReach reach = reach_of(*report, waiter.goal, host_.delivered(), out_of_time);
     if (reach == GoalReach::not_yet && !out_of_time) {
+        return false;
+    }
+    if (reach == GoalReach::overtaken && waiter.goal == Goal::confirmed && !out_of_time &&
+        may_yet_be_carried_out(*report)) {
+        if (!std::exchange(waiter.awaits_last_word, true)) {
+            waiter.exchange->after(
+                std::chrono::ceil<std::chrono::milliseconds>(host_.pace().real(last_word_patience)),
+                [this, held] { answer(held, true); });
+        }
         return false;
     }
     Document document = document_of(*report);
@@ -376,7 +389,7 @@ void CommandRoutes::on_update(const CommandUpdate& update) {
     }
     for (const auto& waiter : waiters_) {
         if (waiter->ticket == update.ticket) {
-            answer(*waiter, false);
+            answer(waiter, false);
         }
     }
     for (const auto& follower : followers_) {
@@ -392,7 +405,7 @@ void CommandRoutes::on_update(const CommandUpdate& update) {
 void CommandRoutes::on_log_changed() {
     for (const auto& waiter : waiters_) {
         if (waiter->ticket && waiter->goal == Goal::delivered) {
-            answer(*waiter, false);
+            answer(waiter, false);
         }
     }
 }

@@ -36,6 +36,7 @@ private:
         Duration patience{};
         std::optional<EntryName> condition;  // of the command that it submitted
         std::optional<Ticket> ticket;
+        bool awaits_last_word = false;  // of the units at which its command is superseded
     };
     // It gets each changed command's newest state, so a slow one misses steps and never an outcome.
     struct Follower {
@@ -50,7 +51,7 @@ private:
     void end_wait(const std::shared_ptr<Waiter>& waiter);
     [[nodiscard]] std::vector<Ticket> awaited_tickets() const;
     void start_waiting(const std::shared_ptr<Waiter>& waiter, Ticket ticket);
-    bool answer(const Waiter& waiter, bool out_of_time);
+    bool answer(const std::shared_ptr<Waiter>& held, bool out_of_time);
     static void note_change(Follower& follower, Ticket ticket);
     void send_changes(const std::shared_ptr<Follower>& follower);
 

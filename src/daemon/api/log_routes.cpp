@@ -457,8 +457,8 @@ std::string LogRoutes::lines_of(Reader& reader, const std::vector<Entry>& entrie
         if (reader.inbox) {
             document["cursor"] = reader.inbox->cursor_for(document.at("cursor"));
         }
-        add_own_fields(document, host_.node(), std::bind_front(&NodeHost::read, &host_, now),
-                       host_.config().id, entry);
+        add_own_fields(document, host_.node(), std::bind_front(&NodeHost::read, &host_, now), host_.config(),
+                       entry);
         if (reader.with_record) {
             add_record(document, logbook_.record_of(entry));
             document["names"] = names_in(entry, host_.node().roster());

@@ -26,9 +26,14 @@ bool may_outlast_its_rivals(const Node& node, const ReadEntry& read, const Entry
            entry.if_quiet_since.value_or(first) + 1 >= first;
 }
 
-void add_own_fields(Document& line, const Node& node, const ReadEntry& read, NodeId self,
+void add_own_fields(Document& line, const Node& node, const ReadEntry& read, const NodeConfig& config,
                     const Entry& entry) {
+    const NodeId self = config.id;
     if (std::ranges::count(entry.targets, self) > 0) {
+        if (may_follow_another(config) &&
+            node.roster().standing_of(config, entry.index) == Standing::awaited) {
+            line["before_enrolment"] = true;
+        }
         line["own_name"] = text_or_null(node.roster().name_at(self, entry.index));
         const OwnCommands& own = node.own_commands();
         line["came_in_time"] = entry.expires_after_s && own.may_be_forgotten(entry.index)

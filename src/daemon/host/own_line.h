@@ -12,6 +12,7 @@ using ReadEntry = std::function<service::Reading(LogIndex, const service::Intere
 // It was given after the incident began, and this node has all that may have been given later.
 [[nodiscard]] bool may_outlast_its_rivals(const Node& node, const ReadEntry& read, const Entry& entry);
 
-void add_own_fields(Document& line, const Node& node, const ReadEntry& read, NodeId self, const Entry& entry);
+void add_own_fields(Document& line, const Node& node, const ReadEntry& read, const NodeConfig& config,
+                    const Entry& entry);
 
 }  // namespace emberline

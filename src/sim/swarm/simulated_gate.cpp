@@ -46,7 +46,7 @@ struct Routes {
 
     [[nodiscard]] std::string line_of(const Entry& entry) const {
         Document line = entry_document(host.config().mesh, entry, node.freshness(now, entry));
-        add_own_fields(line, node, std::bind_front(&Node::read, &node, now), host.config().id, entry);
+        add_own_fields(line, node, std::bind_front(&Node::read, &node, now), host.config(), entry);
         return to_line(line);
     }
 

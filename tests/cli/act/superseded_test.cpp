@@ -124,6 +124,15 @@ TEST(ReturningGate, RestoresNoOpenOfAnEarlierGeneration) {
     EXPECT_EQ(gate.moves, Words{"open"});
 }
 
+TEST(SpareGate, ThatWasOnOutOfReachTakesNoOpenOfTheOldUnit) {
+    UnitRig gate;
+    gate.status["installed"] = 5;
+    gate.add("open", {{"stamp", 6}, {"before_enrolment", true}});
+    gate.swap();
+    gate.step_at({1, 10, 30});
+    EXPECT_EQ(std::pair(gate.moves, gate.reports), std::pair(Words{}, Words{"1 older than this unit"}));
+}
+
 TEST(Close, InAnEarlierReleasesWordsIsCarriedOut) {
     for (const auto& [text, report] : {std::pair{"close gate 7", "1 done"},
                                        {"Gate: close, now!", "1 done"},

@@ -79,7 +79,11 @@ Freshness Judge::freshness(Instant now, const Entry& entry) const {
     // An ordinary repair may refill the newest entry at once, and nothing supersedes that one.
     const LogIndex first_live = std::min(from_.log.first_live(), from_.log.tip().index);
     freshness.catch_up = freshness.catch_up || entry.index < first_live;
-    freshness.before_installation = from_.installation.is_after(entry);
+    // A spare may have been on, out of reach, while the old unit still served.
+    const bool was_anothers =
+        may_follow_another(from_.config) && entry.index < from_.log.first_live() &&
+        from_.roster.history().standing_of(from_.config, entry.index) == Standing::awaited;
+    freshness.before_installation = was_anothers || from_.installation.is_after(entry);
     freshness.is_surely_before_installation =
         freshness.before_installation && from_.installation.is_surely_younger_than(now, freshness.age_min);
     return freshness;
