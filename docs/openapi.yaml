@@ -223,6 +223,7 @@ paths:
         - {name: state, in: query, schema: {type: string}, description: "Up to 32 bytes. Either value stands until it is replaced, given as empty, or the node restarts. But a state that follows a named `move` is saved before the answer, and outlives a restart."}
         - {name: topic, in: query, schema: {type: string}, description: "Whose position that is, at a unit with several. The default is the only one, or the gate."}
         - {name: guess, in: query, schema: {type: string}, description: "In place of `state`: where that topic's last move should have led. A posted state takes precedence."}
+        - {name: done, in: query, schema: {type: string}, description: "The cursor of the command that is in force, and was reported done. A node that has lost that report takes it again."}
         - {name: move, in: query, schema: {type: string}, description: "With `topic`: names its last move, in up to 32 bytes. A new one drops the posted state. A program with a sensor gives it empty."}
       responses:
         "200":

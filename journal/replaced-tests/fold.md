@@ -8,3 +8,5 @@
 | the search, `check_moves` | A superseded "close" may be obeyed. | Only if no later "open" has been. |
 | `ActModel` | At a siren, a "sound" of the former unit no longer ends an earlier "stop". | That is the new rule, and the test still demands the exact moves. |
 | `SwappedGate.AnswersACommandThatOnlyWaited…` | It now swaps the unit. | It kept `act`'s file, which is the case of an emptied unit, and that now answers both commands. |
+| `test_the_preview_lists_what_stands_and_sends_nothing` | A gate with a timed "open" is also listed under the "close" that holds until then. | It still demands the exact list. |
+| `Program.ThatIsAskedGivesItsFirstLine…` | A sensor that prints without end gets 1 s. | It now runs out of time, where its write failed, and still gives no position. |

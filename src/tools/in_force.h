@@ -3,6 +3,7 @@
 
 #include "cli/operate/log_source.h"
 #include "daemon/crew/sectors.h"
+#include "daemon/words/fold.h"
 
 namespace emberline {
 
@@ -12,15 +13,22 @@ public:
         LogIndex index = 0;
         std::string topic;
         std::string text;
-        std::vector<NodeId> units;  // at which it is the last of its topic
-        std::string zone;           // in their place, if the node does not know that zone's members
-        bool is_timed = false;      // one of those may still wait for its start
+        std::vector<NodeId> units;       // at which it holds, or waits
+        std::string zone;                // in their place, if the node does not know that zone's members
+        bool is_timed = false;           // it may still wait for its start
+        bool may_be_superseded = false;  // the node cannot tell
     };
 
     explicit InForce(const NodeTarget& node);
 
+    // The record that began the incident, if the node has that.
+    void open_with(const Entry& record) { opened_ = record.stamp; }
     // Takes the incident's entries in order.
     void add(const LogLine& line);
+
+    // Those that may still start that command, if they lack all later entries. It may be of any incident.
+    [[nodiscard]] std::vector<NodeId> may_yet_start(const LogLine& line) const;
+    [[nodiscard]] std::vector<NodeId> all_that_act() const;
 
     [[nodiscard]] std::vector<Position> positions() const;  // oldest first
     [[nodiscard]] std::vector<std::string> held_sectors() const;
@@ -38,18 +46,23 @@ private:
         std::string zone;
         auto operator<=>(const Place&) const = default;
     };
-    struct Wanted {
-        LogIndex index = 0;
+    struct Words {
         std::string text;
-        bool is_timed = false;
+        bool may_be_superseded = false;
     };
 
-    [[nodiscard]] std::vector<NodeId> targets_of(const Entry& entry, const std::string& topic) const;
+    [[nodiscard]] bool knows_members(const Entry& entry) const;
+    // With their labels then.
+    [[nodiscard]] std::vector<UnitLabel> targets_of(const Entry& entry, const std::string& topic) const;
+    void add_at(const Place& place, Directive command);
 
     bool knows_zones_;
     Directory units_;
     FormerRoster past_;
-    std::map<Place, Wanted> wanted_;
+    double stamp_s_;
+    std::optional<Stamp> opened_;
+    std::map<Place, std::vector<Directive>> commands_;
+    std::map<LogIndex, Words> words_;
     std::optional<Sectors> sectors_;  // from the incident's first entry on
     LogIndex last_change_ = 0;
 };

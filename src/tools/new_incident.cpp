@@ -2,6 +2,7 @@
 
 #include "cli/frame/wording.h"
 #include "core/base/names.h"
+#include "core/entry/admin_record.h"
 #include "core/service/read/cursor.h"
 #include "tools/commands.h"
 #include "tools/field_check.h"
@@ -20,7 +21,14 @@ struct NewIncidentOptions {
 // Follows one console's log from the start of its present incident.
 class IncidentReader {
 public:
-    explicit IncidentReader(const NodeTarget& node) : node_(node), in_force_(node) {}
+    IncidentReader(const NodeTarget& node, Output& output) : node_(node), in_force_(node) {
+        const LogExtent extent = log_extent(node);
+        is_whole_ = extent.first <= extent.incident_began_at + 1;
+        if (extent.incident_began_at >= extent.first) {
+            read_log(node, {.from = extent.incident_began_at, .limit = 1, .is_quiet = true}, output,
+                     [this](const LogLine& line, LogIndex /*newest*/) { in_force_.open_with(line.entry); });
+        }
+    }
 
     void read_on(Output& output) {
         read_log(node_, rest_, output, [this](const LogLine& line, LogIndex /*newest*/) {
@@ -30,12 +38,14 @@ public:
         });
     }
     [[nodiscard]] const InForce& in_force() const { return in_force_; }
+    [[nodiscard]] bool is_whole() const { return is_whole_; }
     // The index of the last entry that it has read; 0 if none.
     [[nodiscard]] LogIndex last() const { return rest_.from.value_or(1) - 1; }
 
 private:
     const NodeTarget& node_;
     InForce in_force_;
+    bool is_whole_ = true;
     LogRange rest_{.of_this_incident = true, .is_quiet = true};
 };
 
@@ -58,36 +68,61 @@ std::vector<NodeId> absent_consoles(const OrderDesk& desk) {
     return absent;
 }
 
+// Those with a timed command in either of the last two incidents before that record, called off or not. A
+// silent unit may lack any later entry.
+std::set<NodeId> timed_units(const NodeTarget& node, const PublicKey& authority, LogIndex record,
+                             const InForce& in_force, Output& output) {
+    constexpr LogIndex entries_at_once = 1024;
+    const LogIndex first = log_extent(node).first;
+    std::set<NodeId> units;
+    int incidents = 0;
+    for (LogIndex end = record; end > first && incidents < 2;) {
+        const LogIndex from = end - std::min(entries_at_once, end - first);
+        std::vector<LogLine> lines;
+        read_log(node, {.from = from, .limit = end - from, .is_quiet = true}, output,
+                 [&](const LogLine& line, LogIndex /*newest*/) { lines.push_back(line); });
+        for (auto line = lines.rbegin(); line != lines.rend() && incidents < 2; ++line) {
+            incidents += begins_incident(authority, line->entry.index, line->entry.payload) ? 1 : 0;
+            std::ranges::copy(in_force.may_yet_start(*line), std::inserter(units, units.end()));
+        }
+        end = from;
+    }
+    if (first > 1 && incidents < 2) {  // it cannot tell
+        std::ranges::copy(in_force.all_that_act(), std::inserter(units, units.end()));
+    }
+    return units;
+}
+
 // A unit that lacks the record starts its timed command all the same.
 std::set<NodeId> absent_timed_units(const OrderDeskOptions& options, OrderDesk& desk, const InForce& in_force,
-                                    Output& output) {
-    std::set<NodeId> units;
-    for (const InForce::Position& position : in_force.positions()) {
-        units.insert(position.units.begin(),
-                     position.is_timed ? position.units.end() : position.units.begin());
-    }
+                                    LogIndex record, Output& output) {
+    std::set<NodeId> units =
+        timed_units(options.node, desk.known().mesh.config.credentials.authority, record, in_force, output);
     if (const auto answering = units.empty() ? std::nullopt : call_roll(options, desk, output)) {
         std::erase_if(units, [&](NodeId unit) { return answering->contains(unit); });
     }
     return units;
 }
 
-ExitCode preview(const InForce& in_force, LogIndex last, std::string_view opening, Output& output) {
+ExitCode preview(const IncidentReader& log, LogIndex last, std::string_view opening, Output& output) {
+    const InForce& in_force = log.in_force();
     std::size_t wanted = 0;
     std::size_t timed = 0;
     for (const InForce::Position& position : in_force.positions()) {
-        wanted += std::max<std::size_t>(position.units.size(), 1);
+        wanted += position.is_timed ? 0 : std::max<std::size_t>(position.units.size(), 1);
         timed += position.is_timed ? 1 : 0;
     }
     nlohmann::json document = in_force.document();
-    document.update({{"done", false}, {"after", last}});
+    document.update({{"done", false}, {"after", last}, {"whole", log.is_whole()}});
     output.result(
         document,
-        fmt::format("{}{} A new incident drops {}, {} and {}. It moves no gate, and stops no siren.\n"
-                    "To go ahead, add: --after {}",
-                    in_force.in_words(preview_lines_max), opening, counted(wanted, "wanted position"),
-                    counted(timed, "timed command"), counted(in_force.held_sectors().size(), "held sector"),
-                    last));
+        fmt::format(
+            "{}{}{} A new incident drops {}, {} and {}. It moves no gate, and stops no siren.\n"
+            "To go ahead, add: --after {}",
+            in_force.in_words(preview_lines_max), opening,
+            log.is_whole() ? "" : " This console lacks the start of the incident, so there may be more.",
+            counted(wanted, "wanted position"), counted(timed, "timed command"),
+            counted(in_force.held_sectors().size(), "held sector"), last));
     return ExitCode::negative;
 }
 
@@ -96,11 +131,11 @@ ExitCode begin_incident(const NewIncidentOptions& options, Output& output) {
     desk.require_carrier({});
     require_working_mesh(desk.status());
     const auto began_at = [&desk] { return desk.status().at("incident_began_at").get<LogIndex>(); };
-    IncidentReader log{options.desk.node};
+    IncidentReader log{options.desk.node, output};
     log.read_on(output);
     const auto last = [&] { return std::max(log.last(), began_at()); };
     if (!options.after) {
-        return preview(log.in_force(), last(), "Nothing was sent.", output);
+        return preview(log, last(), "Nothing was sent.", output);
     }
     if (*options.after > last()) {
         throw InputError(
@@ -108,6 +143,14 @@ ExitCode begin_incident(const NewIncidentOptions& options, Output& output) {
     }
     const auto has_begun = [&] { return began_at() > *options.after; };
     const auto has_changed = [&] { return log.in_force().last_change() > *options.after; };
+    // A repeat is answered as the first try was, but an old line must not pass for a new incident.
+    if (has_begun() && has_changed()) {
+        return preview(
+            log, last(),
+            fmt::format("No incident was begun now. One began after index {}, and has had commands since.",
+                        began_at()),
+            output);
+    }
     // The record counts only as the next entry, so it is signed anew whenever another entry takes its place.
     std::optional<LogIndex> signed_after;
     const auto is_decided = [&] {
@@ -126,7 +169,7 @@ ExitCode begin_incident(const NewIncidentOptions& options, Output& output) {
                         printable(desk.status().value("summary", ""))));
     }
     if (!has_begun()) {
-        return preview(log.in_force(), last(),
+        return preview(log, last(),
                        fmt::format("No incident was begun, since commands have been given after index {}.",
                                    *options.after),
                        output);
@@ -138,7 +181,7 @@ ExitCode begin_incident(const NewIncidentOptions& options, Output& output) {
         lock.write(known);
     }
     const std::vector<NodeId> consoles = absent_consoles(desk);
-    const std::set<NodeId> units = absent_timed_units(options.desk, desk, log.in_force(), output);
+    const std::set<NodeId> units = absent_timed_units(options.desk, desk, log.in_force(), began_at(), output);
     std::string words = fmt::format("A new incident begins after index {}.", began_at());
     if (!consoles.empty()) {
         words += fmt::format(" Not heard: console {}. Its waiting commands to units will be superseded.",

@@ -104,6 +104,8 @@ LogExtent inherit_log(const NodeTarget& node, Bundle& mesh, MeshId heir, LogExpo
                                           copy.add(line, newest);
                                           if (line.entry.index > began_at) {
                                               in_force.add(line);
+                                          } else if (line.entry.index == began_at) {
+                                              in_force.open_with(line.entry);
                                           }
                                       });
     if (!chain && extent.known > 0 && extent.is_running) {

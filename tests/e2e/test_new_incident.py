@@ -7,6 +7,7 @@ import json
 import pytest
 from live_mesh import eventually, private_address
 from test_gate import Gate, moves_once_settled, reboot
+from tokens import given_now
 
 
 def begin(cli, console):
@@ -49,7 +50,7 @@ def test_the_preview_lists_what_stands_and_sends_nothing(drill, cli):
     base = drill.consoles[0]
     preview = cli("new-incident", "--data", base.data, "--json", code=1)
     assert [(one["text"], one["targets"], one["timed"]) for one in preview["positions"]] == [
-        ("close", [4], False), ("open gate-3=3000", [3], True)]
+        ("close", [3, 4], False), ("open gate-3=3000", [3], True)]
     assert (preview["sectors"], preview["after"]) == (["sector-3"], 4)
     words = cli("new-incident", "--data", base.data, code=1).stdout
     assert "2 wanted positions, 1 timed command and 1 held sector" in words and "--after 4" in words
@@ -116,6 +117,42 @@ def test_new_incident_names_a_unit_that_may_still_start_its_timed_command(drill,
         timed.kill()
     answer = cli("new-incident", "--data", base.data, "--after", 4, "--json")
     assert answer["timed_units_not_heard"] == [timed.id] * is_off
+
+
+def test_it_names_that_unit_after_a_call_off_a_rename_and_in_a_repeat(drill, cli):
+    base, timed = drill.consoles[0], drill.relays[0]
+    timed.log(4)
+    timed.kill()
+    base.send("gate call-off", targets=timed.id, wait="accepted")
+    roster = drill.folder / "nodes.csv"
+    roster.write_text(roster.read_text().replace("gate-3", "east-gate"))
+    cli("provision", roster, "--rename", "--data", base.data)
+    after = cli("new-incident", "--data", base.data, "--json", code=1)["after"]
+    for _ in range(2):
+        answer = cli("new-incident", "--data", base.data, "--after", after, "--json")
+        assert answer["timed_units_not_heard"] == [timed.id]
+
+
+def test_an_old_line_does_not_pass_for_a_new_incident(drill, cli):
+    base = drill.consoles[0]
+    index = begin(cli, base)
+    base.send("close", targets="gate-3", wait="delivered")
+    answer = cli("new-incident", "--data", base.data, "--after", index - 1, "--json", code=1)
+    assert not answer["done"] and [one["text"] for one in answer["positions"]] == ["close"]
+
+
+def test_a_relays_list_has_no_superseded_open(drill, cli):
+    base, truck = drill.consoles
+    relay = drill.relays[2]
+    begin(cli, base)
+    late = given_now("open", "zone:north") | {"expiry_s": "never"}
+    closing = base.send("close", targets="zone:north", urgent="true", wait="delivered")["index"]
+    lost = truck.submit("open", **late)
+    assert lost.refusal == (409, "overtaken")
+    relay.log(1, lost.json["index"])
+    again = cli("successor", "nodes.csv", "--out", "heirs", "--data", relay.data, "--abandon-mesh",
+                base.status()["mesh"], "--json")["give_again"]
+    assert [one["index"] for one in again["positions"]] == [closing]
 
 
 def test_the_timeline_shows_no_record_that_began_nothing(drill, cli):

@@ -179,6 +179,10 @@ def test_every_answer_fits_it_and_every_field_of_it_is_answered(named_mesh, oper
     assert call(console, "POST", "/v1/commands", b"other", retry_key="a").status == 200
     send_at_once(named_mesh, b"shut", targets=call(console, "GET", "/v1/commands").lines[0]["receipts"][0]["name"])
     assert call(console, "POST", "/v1/commands", b"ours", subject="road-3", if_quiet_since=0).status == 200
+    late = call(console, "POST", "/v1/commands", b"close", targets=gate.id, waited_s=600, expiry_s="never").json
+    assert late["receipts"][0]["may_still_act"]
+    eventually(lambda: b"counts_if_safe" in call(gate, "GET", "/v1/inbox", superseded="true").body)
+    call(gate, "GET", "/v1/log")
     assert call(console, "POST", "/v1/orders", b"unsigned").status == 409
     assert call(gate, "GET", "/v1/nodes").status == 409
     assert call(console, "POST", "/v1/events", b"smoke").status == 200

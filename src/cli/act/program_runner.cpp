@@ -203,15 +203,17 @@ std::string ProgramRunner::run(const std::string& action, std::string_view paylo
 }
 
 std::optional<std::string> ProgramRunner::ask(std::chrono::duration<double> limit) const {
-    // A program that prints without end cannot fill the memory.
+    // A program that prints without end fills the pipe, and runs out of time.
     std::array<char, 256> printed{};
-    const int output = memfd_create("printed", MFD_CLOEXEC | MFD_ALLOW_SEALING);
-    const bool is_read = ftruncate(output, 1 << 16) == 0 && fcntl(output, F_ADD_SEALS, F_SEAL_GROW) == 0 &&
-                         run(
-                             "", "", limit, [] { return false; }, output)
-                             .empty() &&
-                         pread(output, printed.data(), printed.size() - 1, 0) > 0;
-    close(output);
+    std::array<int, 2> ends{};
+    if (pipe2(ends.data(), O_CLOEXEC) != 0) {
+        return std::nullopt;
+    }
+    const auto never = [] { return false; };
+    const bool is_read = fcntl(ends[0], F_SETFL, O_NONBLOCK) == 0 &&
+                         run("", "", limit, never, ends[1]).empty() &&
+                         (read(ends[0], printed.data(), printed.size() - 1) >= 0 || errno == EAGAIN);
+    std::ranges::for_each(ends, close);
     const std::string_view text = trimmed(printed.data());
     return is_read ? std::optional<std::string>{trimmed(text.substr(0, text.find_first_of("\r\n")))}
                    : std::nullopt;

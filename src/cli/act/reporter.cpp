@@ -49,9 +49,16 @@ void Reporter::tell_position(TopicState& state) const {
         return;
     }
     const std::string kind = has_sensor_ ? "move=&state" : fmt::format("move={}&guess", state.moves);
+    // A node that is emptied has lost the report, without which it would raise nothing if the gate were
+    // pushed.
+    const auto in_force = std::ranges::find_if(state.commands, [&](const Pending& one) {
+        return one.moved_in && state.was_done(one.cursor) == true &&
+               std::ranges::count(state.owed, one.cursor, &Report::cursor) == 0;
+    });
+    const std::string done = in_force == state.commands.end() ? "" : "&done=" + url_encoded(in_force->cursor);
     const ApiReply reply = node_("POST",
-                                 fmt::format("/v1/state?topic={}&{}={}", url_encoded(state.topic.word()),
-                                             kind, url_encoded(state.position)),
+                                 fmt::format("/v1/state?topic={}&{}={}{}", url_encoded(state.topic.word()),
+                                             kind, url_encoded(state.position), done),
                                  {});
     if (!reply.ok()) {
         fail_with(reply);

@@ -33,6 +33,16 @@ Document properties_of(const LogLine& line, const UnitLabel& console) {
     return properties;
 }
 
+Verdict verdict_at(const Entry& entry, NodeId unit) {
+    if (entry.verdict != Verdict::applies && entry.verdict != Verdict::unproven) {
+        return entry.verdict;
+    }
+    if (is_superseded_at(entry, unit)) {
+        return Verdict::superseded;
+    }
+    return entry.may_be_superseded ? Verdict::unknown : entry.verdict;
+}
+
 // A unit that had no place then is drawn at the first that it was given.
 std::optional<Degrees> place_at(const UnitLabel& present, LogIndex index, const FormerLabels& former) {
     for (auto label = former.until.lower_bound({present.id, index});
@@ -90,6 +100,7 @@ void LogMap::write(const LogLine& line) {
     for (const nlohmann::json& receipt : receipts) {
         const UnitLabel unit = label_then(receipt.at("target"));
         properties["target"] = unit.id;
+        properties["verdict"] = name_of(verdict_at(line.entry, unit.id), verdict_names);
         properties["target_name"] = text_or_null(unit.name);
         properties["target_from"] =
             goes_by_today && !receipt.contains("state") ? "today's roster" : "command";

@@ -206,7 +206,8 @@ LogExtent extent_in(const nlohmann::json& status) {
             .is_console = status.at("role") == "console",
             .is_caught_up = status.value("caught_up", true),
             .is_out_of_touch = is_out_of_touch(status),
-            .is_running = true};
+            .is_running = true,
+            .stamp_s = status.value("stamp_s", 0.0)};
 }
 
 LogExtent extent_of(const SavedLog& log, const NodeConfig& config, const Records& records) {
@@ -218,7 +219,8 @@ LogExtent extent_of(const SavedLog& log, const NodeConfig& config, const Records
             .known = log.newest(),
             .is_refilling = true,
             .is_console = config.role == Role::console,
-            .is_salvaged = log.is_salvaged()};
+            .is_salvaged = log.is_salvaged(),
+            .stamp_s = std::chrono::duration<double>{Pace{config.radio}.real(stamp_tick)}.count()};
 }
 
 // A busy node is always a write behind what it knows. One that cannot write stays behind.

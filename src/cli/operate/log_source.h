@@ -36,6 +36,7 @@ struct LogExtent {
     bool is_out_of_touch = false;  // the order may have gone on without it
     bool is_running = false;
     bool is_salvaged = false;  // as SavedLog says
+    double stamp_s = 0;        // the length of a stamp's tick
 
     // A stopped node's log is whole as far as that node goes. A running one may be about to fetch more.
     [[nodiscard]] bool is_lagging() const { return is_running && (!is_caught_up || is_out_of_touch); }

@@ -252,7 +252,9 @@ void LogRoutes::report(const HttpRequest& request, const std::string& entry, Out
         reporter->taken = node.report_outcome(now, reporter->index, reporter->outcome, reporter->reason);
         if (reporter->taken) {
             if (state && reporter->taken->standing == reporter->outcome) {
-                own_.post("", *state);  // before it is saved, so the receipt carries it
+                // Before it is saved, so the receipt carries it.
+                const std::optional<Entry> named = service::unchecked_entry(node.read(now, reporter->index));
+                own_.post_for_command(named ? instruction_of(*named).topic : "", *state);
                 reporter->taken->write = std::max(reporter->taken->write, own_.save(node));
             }
             answer_once_saved(*reporter);

@@ -10,6 +10,7 @@
 #include "core/base/short_text.h"
 #include "core/service/command/topics.h"
 #include "daemon/api/command_goal.h"
+#include "daemon/api/cursor_check.h"
 #include "daemon/api/log_routes.h"
 #include "daemon/api/target_words.h"
 #include "daemon/words/instruction.h"
@@ -82,6 +83,15 @@ void add_status(Document& document, const UnitStatus& status, std::optional<Dura
     document["last_command_known"] = status.knows_last_command;
 }
 
+// The unit has said since that command's start that it wants an earlier one, or none.
+bool is_passed_over(const UnitStatus& unit, const Entry& entry, std::optional<double> start_s,
+                    const Freshness& age) {
+    const auto told = std::ranges::find(unit.state.topics, entry.topic, &TopicReport::name);
+    return told != unit.state.topics.end() && told->index < entry.index && unit.battery_age &&
+           start_of(start_s.value_or(0) + std::chrono::duration<double>{*unit.battery_age}.count(), entry,
+                    age) == Start::due;
+}
+
 // RFC 7946. Map programs want flat properties, and the same ones in every feature.
 Document feature_of(Document row) {
     Document feature;
@@ -119,7 +129,7 @@ struct UnitRoutes::Row {
 };
 
 UnitRoutes::UnitRoutes(NodeHost& host, OwnTopics& own, StatusHandler on_status)
-    : host_(host), own_(own), on_status_(std::move(on_status)), standing_(looked_back_max) {}
+    : host_(host), own_(own), on_status_(std::move(on_status)), standing_(looked_back_max, host.pace()) {}
 
 void UnitRoutes::list_nodes(const HttpRequest& request, const ExchangePointer& exchange) {
     read_table(request, exchange, Form::rows);
@@ -194,28 +204,54 @@ UnitRoutes::Row UnitRoutes::read_row(Node& node, Instant now, NodeId unit,
     } else if (std::exchange(status.last_command, std::nullopt)) {
         status.knows_last_command = false;
     }
-    StandingCommands::Found found = standing_.find(node, now, unit, host_.delivered());
+    const auto appraise = [&](const Entry& entry, const Directive& command) {
+        const ReceiptState receipt = node.fate_of(entry, unit).receipt;
+        if (receipt == ReceiptState::done || receipt == ReceiptState::disputed) {
+            return Worth::done;
+        }
+        const bool is_bad = receipt == ReceiptState::failed ||
+                            is_passed_over(status, entry, command.start_s, host_.freshness(now, entry));
+        return is_bad ? Worth::bad : Worth::no_record;
+    };
+    StandingCommands::Found found = standing_.find(node, now, unit, host_.delivered(), appraise);
     for (const TopicReport& told : status.state.topics) {  // a unit looks further back
-        if (found.has_gap && told.index > node.incident_began_at() && told.index <= host_.delivered() &&
-            told.index >= node.first_index() && told.mark == mark_of(node.hash_at(told.index).value_or(0))) {
-            found.last.emplace(told.name, told.index);
+        const bool waits = found.waiting.contains(told.name) && found.waiting.at(told.name) == told.index;
+        if (found.has_gap && !waits && told.index > node.incident_began_at() &&
+            told.index <= host_.delivered() && told.index >= node.first_index() &&
+            told.mark == mark_of(node.hash_at(told.index).value_or(0))) {
+            found.wanted.emplace(told.name, told.index);
         }
     }
-    const LogIndex newest = found.last.empty() ? 0 : std::ranges::max(found.last | std::views::values);
-    if (found.last.contains("") && found.last.at("") < newest) {
-        found.last.erase("");  // no later command would ever replace a mistyped one
+    LogIndex newest = 0;
+    std::set<std::string> commanded;
+    for (const auto* const commands : {&found.wanted, &found.waiting}) {
+        for (const auto& [topic, index] : *commands) {
+            newest = std::max(newest, index);
+            commanded.insert(topic);
+        }
     }
-    const auto commanded = found.last | std::views::keys;
-    row.topics = views_of(node.roster().label_at(unit, end_of_log).kind, status.state,
-                          {commanded.begin(), commanded.end()});
-    for (TopicView& view : row.topics) {
-        const auto standing = found.last.find(view.topic);
-        const auto* const wanted = standing != found.last.end() ? read(standing->second) : nullptr;
-        view.knows_wanted = wanted != nullptr || (standing == found.last.end() && !found.has_gap);
+    if (found.wanted.contains("") && found.wanted.at("") < newest) {
+        commanded.erase("");  // no later command would ever replace a mistyped one
+    }
+    const auto add_view = [&](TopicView view, const std::map<std::string, LogIndex>& commands) {
+        const auto standing = commands.find(view.topic);
+        const auto* const wanted = standing != commands.end() ? read(standing->second) : nullptr;
+        view.knows_wanted = wanted != nullptr || (standing == commands.end() && !found.has_gap);
         if (wanted != nullptr) {
             view.set_wanted(node.fate_of(wanted->entry, unit), wanted->freshness, status);
             view.is_from_elsewhere = wanted->entry.console != host_.config().id;
             view.is_last = wanted->entry.index == newest;
+        }
+        row.topics.push_back(std::move(view));
+    };
+    // A command that waits gets a view of its own, after that of the one which holds.
+    for (const TopicView& view :
+         views_of(node.roster().label_at(unit, end_of_log).kind, status.state, commanded)) {
+        if (found.wanted.contains(view.topic) || !found.waiting.contains(view.topic)) {
+            add_view(view, found.wanted);
+        }
+        if (found.waiting.contains(view.topic)) {
+            add_view(view, found.waiting);
         }
     }
     return row;
@@ -233,6 +269,7 @@ Document UnitRoutes::judge(Row row, std::vector<Entry>::iterator& checked) {
     std::optional<std::pair<Condition, bool>> gravity;
     Condition worst = condition_of(row.status);
     document["condition"] = document["condition_topic"] = document["ready"] = nullptr;
+    std::vector<std::pair<TopicView, Condition>> views;
     for (TopicView& view : row.topics) {
         if (view.wanted) {
             view.wanted->entry = std::move(*checked++);
@@ -248,6 +285,13 @@ Document UnitRoutes::judge(Row row, std::vector<Entry>::iterator& checked) {
             view.knows_wanted = false;
         }
         const Condition condition = condition_of(view, row.status, host_.config().radio.slowdown);
+        if (views.empty() || views.back().first.topic != view.topic) {
+            views.emplace_back(std::move(view), condition);
+        } else if (condition <= views.back().second) {  // one that waits hides no trouble
+            views.back() = {std::move(view), condition};
+        }
+    }
+    for (const auto& [view, condition] : views) {
         topics.push_back(topic_document(view, condition));
         if (const std::pair rank{condition, !view.wanted}; !gravity || rank < *gravity) {
             gravity = rank;
@@ -334,7 +378,7 @@ void UnitRoutes::stream_part(const ReaderPointer& reader, std::string lines) {
 }
 
 void UnitRoutes::report_state(const HttpRequest& request, const ExchangePointer& exchange) {
-    const QueryOptions options{request, {"battery", "state", "topic", "guess", "move"}};
+    const QueryOptions options{request, {"battery", "state", "topic", "guess", "move", "done"}};
     const std::optional<std::string> state = options.text("state");
     const std::optional<std::string> guess = options.text("guess");
     const std::string topic = options.text("topic") ? read_topic(*options.text("topic")) : "";
@@ -353,6 +397,12 @@ void UnitRoutes::report_state(const HttpRequest& request, const ExchangePointer&
     const std::optional<std::string> move = options.text("move");
     if (((guess || move) && topic.empty()) || (guess && state) || short_text_fault(move.value_or(""))) {
         throw InputError("a guess needs a topic and no state, and a move needs a topic and a short name");
+    }
+    const std::optional<std::string> done = options.text("done");
+    const std::optional<EntryName> in_force =
+        done ? std::optional{read_entry_name("done", *done, options, "hash")} : std::nullopt;
+    if (in_force && in_force->hash && !refusal_of_name(host_, *in_force)) {
+        own_.recall_done(in_force->index);
     }
     if (move) {
         own_.note_move(topic, *move);

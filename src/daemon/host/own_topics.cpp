@@ -18,7 +18,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::chrono::seconds look_interval = 1s;
-constexpr std::size_t looked_back_max = 1024;
+constexpr std::size_t looked_back_max = 256;
 // `emberline act` reads every 5 s, so a frozen one shows too.
 constexpr WallDuration attendance = 15s;
 // A program may post its state just after its report, and a service may be restarting.
@@ -43,7 +43,7 @@ OwnTopics::OwnTopics(NodeHost& host, std::filesystem::path supplies)
                  }
                  look(node, now);
              }),
-      standing_(looked_back_max),
+      standing_(looked_back_max, host.pace()),
       supplies_(std::move(supplies)) {
     for (BitReader in{host.node().saved_positions()}; in.ok() && in.bits_left() >= CHAR_BIT;) {
         Slot& saved = slots_[read_short_text(in)];
@@ -101,6 +101,23 @@ void OwnTopics::post(const std::string& topic, const std::string& state) {
         slot(topic).posted = state;
     }
     tell_position();
+}
+
+void OwnTopics::post_for_command(const std::string& topic, const std::string& state) {
+    const std::vector<std::string> topics = topics_of_kind(kind());
+    const bool names_one = std::ranges::any_of(
+        topics, [&](const std::string& one) { return !position_in(state, one, false).empty(); });
+    const bool has_room = slots_.contains(topic) || slots_.size() < topics_max;
+    const bool is_its_own = topics.size() > 1 && std::ranges::count(topics, topic) > 0;
+    post(is_its_own && has_room && !names_one ? topic : "", state);
+}
+
+void OwnTopics::recall_done(LogIndex index) {
+    if (!host_.node().reported_outcome(index)) {
+        host_.soon([index](Node& node, Instant now) {
+            std::ignore = node.report_outcome(now, index, Outcome::done);
+        });
+    }
 }
 
 void OwnTopics::guess(const std::string& topic, const std::string& position) {
@@ -162,7 +179,13 @@ void OwnTopics::gather_positions() {
     if (const std::string plain = position_of(""); !plain.empty() && !positions.empty()) {
         positions.emplace(gate_topic, position_in(plain, gate_topic, true));
     }
-    state_.text = positions.empty() ? position_of("") : state_of(std::move(positions));
+    std::set<std::string> troubled;
+    for (const TopicReport& report : state_.topics) {
+        if (missed_action(report) || action_for(place_of(report.name)) == unknown_position) {
+            troubled.insert(report.name);
+        }
+    }
+    state_.text = positions.empty() ? position_of("") : state_of(std::move(positions), troubled);
 }
 
 std::optional<bool> OwnTopics::readiness(const std::string& topic, bool has_command) const {
@@ -179,17 +202,43 @@ std::optional<bool> OwnTopics::readiness(const std::string& topic, bool has_comm
     return last && WallClock::now() - *last < attendance;
 }
 
+std::string OwnTopics::place_of(const std::string& topic) const {
+    const std::string own = position_of(topic);
+    return position_in(own.empty() ? position_of("") : own, topic, !own.empty() || topic == gate_topic);
+}
+
 // Of a command that was done, if the position is now another.
-std::optional<std::string> OwnTopics::missed_action(Node& node, const TopicReport& report) {
-    const auto known = actions_.find(report.index);
-    const std::string position =
-        position_in(state_.text, report.name, report.name == main_topic(state_.topics));
-    if (known == actions_.end() || known->second.second.empty() || position.empty() ||
-        action_for(position) == unknown_position || is_result_of(position, known->second.second) ||
-        node.reported_outcome(report.index) != Outcome::done) {
+std::optional<std::string> OwnTopics::missed_action(const TopicReport& report) const {
+    const auto known = wanted_.find(report.index);
+    const std::string position = place_of(report.name);
+    if (known == wanted_.end() || !known->second.is_done || known->second.action.empty() ||
+        position.empty() || action_for(position) == unknown_position ||
+        is_result_of(position, known->second.action)) {
         return std::nullopt;
     }
-    return known->second.second;
+    return known->second.action;
+}
+
+// Of each topic: the one that holds, or else the one that waits.
+std::map<std::string, LogIndex> OwnTopics::wanted_commands(Node& node, Instant now) {
+    const NodeId self = host_.config().id;
+    const auto appraise = [&](const Entry& entry, const Directive& command) {
+        const std::optional<Outcome> outcome = node.reported_outcome(entry.index);
+        if (!outcome) {
+            return command.worth;
+        }
+        return outcome == Outcome::done ? Worth::done : Worth::bad;
+    };
+    StandingCommands::Found found = standing_.find(node, now, self, host_.delivered(), appraise);
+    std::vector<std::string> served = topics_of_kind(kind());
+    std::ranges::copy(slots_ | std::views::keys, std::back_inserter(served));
+    if (std::ranges::any_of(served, [&](const std::string& topic) {
+            return !topic.empty() && topic != message_topic && !found.wanted.contains(topic);
+        })) {
+        standing_.look_further_back(node, now, self);
+    }
+    found.wanted.merge(found.waiting);
+    return std::move(found.wanted);
 }
 
 void OwnTopics::look(Node& node, Instant now) {
@@ -200,20 +249,27 @@ void OwnTopics::look(Node& node, Instant now) {
     const NodeId self = host_.config().id;
     std::map<std::string, LogIndex> topics;
     if (node.is_caught_up()) {
-        topics = standing_.find(node, now, self, host_.delivered()).last;
+        topics = wanted_commands(node, now);
     }
     topics.erase("");
-    const auto checked = std::exchange(actions_, {});
+    const auto checked = std::exchange(wanted_, {});
     for (LogIndex& index : topics | std::views::values) {
         if (const auto same = checked.find(index);
-            same != checked.end() && node.hash_at(index) == same->second.first) {
-            actions_.insert(*same);
+            same != checked.end() && node.hash_at(index) == same->second.hash) {
+            wanted_.insert(*same);
         } else if (const std::optional<Entry> entry = node.entry(index);
                    entry && standing_.stands(self, *entry)) {
-            actions_[index] = {entry->hash, instruction_of(*entry).action};
+            wanted_[index] = {entry->hash, instruction_of(*entry).action};
         } else {
             index = 0;
         }
+    }
+    // The node keeps only its latest outcomes, of any topic. Those that hold must stay among them.
+    for (auto& [index, wanted] : wanted_) {
+        if (wanted.is_done) {
+            recall_done(index);
+        }
+        wanted.is_done |= node.reported_outcome(index) == Outcome::done;
     }
     for (const std::string& topic : topics_of_kind(kind())) {
         if (readiness(topic, false).has_value()) {
@@ -241,9 +297,9 @@ void OwnTopics::look(Node& node, Instant now) {
     std::map<std::string, WallDuration> troubles;
     astray_ = 0;
     for (const TopicReport& report : state_.topics) {
-        if (const std::optional<std::string> action = missed_action(node, report)) {
+        if (const std::optional<std::string> action = missed_action(report)) {
             ++astray_;
-            const std::string position = action_for(position_in(state_.text, report.name, true));
+            const std::string position = action_for(place_of(report.name));
             troubles[fitting(fmt::format("{} is {}, not {}", report.name, position, *action),
                              "not as wanted")] = astray_patience;
         }

@@ -22,6 +22,10 @@ public:
     void post(const std::string& topic, const std::string& state);
     // Where the last move should have led. It gives way to a state that is posted.
     void guess(const std::string& topic, const std::string& position);
+    // With a report on a command of that topic.
+    void post_for_command(const std::string& topic, const std::string& state);
+    // A program has carried that command out, and has reported it before.
+    void recall_done(LogIndex index);
     // Another move outdates what was posted. A program that has a sensor names none.
     void note_move(const std::string& topic, const std::string& move);
     // All that it has been told outlives a restart, if it should, once this is durable.
@@ -43,6 +47,11 @@ private:
         [[nodiscard]] bool has_position() const { return !guess.empty() || !posted.empty(); }
         [[nodiscard]] bool is_in_use() const { return attended || has_position(); }
     };
+    struct Wanted {
+        LogHash hash = 0;
+        std::string action;
+        bool is_done = false;
+    };
     // Something that the consoles are told once it has lasted.
     struct Trouble {
         WallTime since;
@@ -55,7 +64,10 @@ private:
     void gather_positions();
     void look(Node& node, Instant now);
     [[nodiscard]] std::optional<bool> readiness(const std::string& topic, bool has_command) const;
-    [[nodiscard]] std::optional<std::string> missed_action(Node& node, const TopicReport& report);
+    [[nodiscard]] std::map<std::string, LogIndex> wanted_commands(Node& node, Instant now);
+    // As exactly as a program gave it. The unit's state may have no room for that.
+    [[nodiscard]] std::string place_of(const std::string& topic) const;
+    [[nodiscard]] std::optional<std::string> missed_action(const TopicReport& report) const;
     void raise(Node& node, Instant now, const std::map<std::string, WallDuration>& troubles);
 
     NodeHost& host_;
@@ -67,7 +79,7 @@ private:
     std::filesystem::path supplies_;
     std::optional<WallTime> battery_due_ = WallTime{};  // nothing while a program's word stands
     std::size_t astray_ = 0;
-    std::map<LogIndex, std::pair<LogHash, std::string>> actions_;  // of the standing commands
+    std::map<LogIndex, Wanted> wanted_;
     std::map<std::string, Trouble> troubles_;
     std::optional<WallTime> raised_;
 };

@@ -1,6 +1,9 @@
 #include "daemon/host/standing_commands.h"
 
+#include <ranges>
+
 #include "core/service/command/topics.h"
+#include "daemon/host/own_line.h"
 #include "daemon/host/unit_condition.h"
 #include "daemon/words/instruction.h"
 
@@ -23,8 +26,18 @@ std::string topic_at(const Entry& entry, const std::string& kind) {
 
 }  // namespace
 
-std::optional<StandingCommands::Found> StandingCommands::search(Node& node, Instant now, NodeId unit,
-                                                                IndexRange range) {
+void StandingCommands::Stretch::follow(Stretch earlier) {
+    for (auto& [topic, commands] : earlier.topics) {
+        std::ranges::move(topics[topic], std::back_inserter(commands));
+        topics[topic] = std::move(commands);
+    }
+    thinned.merge(earlier.thinned);
+    unread_through = earlier.unread_through;
+    has_gap = earlier.has_gap;
+}
+
+std::optional<StandingCommands::Stretch> StandingCommands::search(Node& node, Instant now, NodeId unit,
+                                                                  IndexRange range) {
     EntrySearch search{{.unit = unit}, range.first, range.last, entries_max_};
     EntrySearch::Progress progress = EntrySearch::Progress::unfinished;
     for (std::size_t step = 0; step < search_steps_max && progress == EntrySearch::Progress::unfinished;
@@ -35,52 +48,103 @@ std::optional<StandingCommands::Found> StandingCommands::search(Node& node, Inst
     if (progress != EntrySearch::Progress::finished) {
         return std::nullopt;
     }
-    Found found{.has_gap = search.found().size() == entries_max_};
+    const bool stops_short = search.found().size() == entries_max_;
+    Stretch found{.unread_through = stops_short ? search.found().back() - 1 : 0, .has_gap = stops_short};
     for (const LogIndex index : search.found()) {
         service::Reading reading =
             node.read(now, index, {.filter = search.filter(), .proves_all = false, .may_wait = false});
         if (std::holds_alternative<service::Filtered>(reading)) {  // it cannot tell the unit's zones then
             found.has_gap = true;
+            found.unread_through = 0;
             break;
         }
         std::optional<Entry> entry = service::unchecked_entry(std::move(reading));
         if (!entry) {
             return std::nullopt;
         }
-        const std::string kind = node.roster().label_at(unit, index).kind;
-        entry->topic = topic_at(*entry, kind);
-        if (!is_void(*entry) && !forged_.contains(entry->hash) && !is_superseded_at(*entry, unit) &&
-            sets_something(entry->topic) && owes_report(*entry, unit, kind)) {
-            found.last.emplace(entry->topic, index);
+        const UnitLabel label = node.roster().label_at(unit, index);
+        const std::string topic = topic_at(*entry, label.kind);
+        Directive command = directive_of(*entry, node.freshness(now, *entry), unit, label.name,
+                                         std::chrono::duration<double>{pace_.real(stamp_tick)}.count());
+        entry->topic = topic;
+        const bool counts = !command.is_superseded ||
+                            (command.kind != Directive::Kind::unsafe &&
+                             may_outlast_its_rivals(node, std::bind_front(&Node::read, &node, now), *entry));
+        if (counts && !is_void(*entry) && !forged_.contains(entry->hash) && sets_something(topic) &&
+            owes_report(*entry, unit, label.kind)) {
+            command.given = std::move(*entry);
+            found.topics[topic].push_back(std::move(command));
         }
     }
+    std::ranges::for_each(found.topics | std::views::values, std::ranges::reverse);
     return found;
 }
 
-const StandingCommands::Found& StandingCommands::find(Node& node, Instant now, NodeId unit,
-                                                      LogIndex delivered) {
+StandingCommands::Stretch& StandingCommands::read_on(Node& node, Instant now, NodeId unit,
+                                                     LogIndex delivered) {
     Memory& memory = memories_[unit];
     const LogIndex incident = node.incident_began_at();
     if (memory.through.index == 0 || memory.incident != incident ||
         node.hash_at(memory.through.index) != memory.through.hash) {
-        memory = {.incident = incident, .found = {.has_gap = node.first_index() > incident + 1}};
+        memory = {.incident = incident, .read = {.has_gap = node.first_index() > incident + 1}};
     }
     const LogIndex first = std::max({memory.through.index + 1, incident + 1, node.first_index()});
     if (first > delivered) {
-        return memory.found;
+        return memory.read;
     }
-    std::optional<Found> newer = search(node, now, unit, {first, delivered});
+    std::optional<Stretch> newer = search(node, now, unit, {first, delivered});
     if (!newer) {
-        memory = {.found = {.has_gap = true}};
-        return memory.found;
+        memory = {.read = {.has_gap = true}};
+        return memory.read;
     }
     if (!newer->has_gap) {
-        newer->last.merge(memory.found.last);
-        newer->has_gap = memory.found.has_gap;
+        newer->follow(std::move(memory.read));
     }
     memory.through = {delivered, node.hash_at(delivered).value_or(0)};
-    memory.found = std::move(*newer);
-    return memory.found;
+    memory.read = std::move(*newer);
+    return memory.read;
+}
+
+StandingCommands::Found StandingCommands::find(Node& node, Instant now, NodeId unit, LogIndex delivered,
+                                               const Appraiser& appraise) {
+    Stretch& read = read_on(node, now, unit, delivered);
+    Found found{.has_gap = read.has_gap};
+    for (auto& [topic, commands] : read.topics) {
+        // Where each just follows the last, what became of them makes no difference.
+        const bool is_plain = std::ranges::all_of(commands, [](const Directive& one) {
+            return one.kind != Directive::Kind::call_off && !one.is_superseded && one.start == Start::due;
+        });
+        for (Directive& command : is_plain ? std::span<Directive>{} : std::span{commands}) {
+            if (command.start != Start::due) {
+                command.start = start_of(command.start_s, command.given, node.freshness(now, command.given));
+            }
+            command.worth = command.worth == Worth::done ? Worth::done : appraise(command.given, command);
+        }
+        if (keep_recent(commands, topic == siren_topic)) {
+            read.thinned.insert(topic);
+        }
+        const Folded folded = fold(commands, topic == siren_topic);
+        if (folded.wanted) {
+            found.wanted[topic] = commands[*folded.wanted].given.index;
+        }
+        if (!folded.waiting.empty()) {
+            found.waiting[topic] = commands[folded.waiting.back()].given.index;
+        }
+        found.has_gap |= !folded.wanted && topic != siren_topic && read.thinned.contains(topic);
+    }
+    return found;
+}
+
+void StandingCommands::look_further_back(Node& node, Instant now, NodeId unit) {
+    Memory& memory = memories_[unit];
+    const LogIndex first = std::max(memory.incident + 1, node.first_index());
+    if (memory.read.unread_through < first) {
+        return;
+    }
+    if (std::optional<Stretch> earlier = search(node, now, unit, {first, memory.read.unread_through})) {
+        earlier->has_gap |= first > memory.incident + 1;
+        memory.read.follow(std::move(*earlier));
+    }
 }
 
 bool StandingCommands::stands(NodeId unit, const Entry& checked) {

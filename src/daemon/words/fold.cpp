@@ -2,6 +2,7 @@
 
 #include <boost/algorithm/string.hpp>
 #include <ranges>
+#include <set>
 
 #include "core/service/command/standing.h"
 #include "table/text.h"
@@ -181,6 +182,31 @@ Directive::Kind usual_kind_of(const Instruction& instruction) {
     return is_usually_safe(instruction.action) ? Kind::safe : Kind::unsafe;
 }
 
+// An age counts the wait at the console, less its rounding.
+Start start_of(std::optional<double> start_s, const Entry& entry, const Freshness& age) {
+    using Seconds = std::chrono::duration<double>;
+    const double waited_s = entry.waited_s == waited_unknown ? 0 : entry.waited_s;
+    return start_of(start_s,
+                    age.since_stamp ? std::optional{Seconds{*age.since_stamp}.count()} : std::nullopt,
+                    std::max(Seconds{age.age_min}.count() - waited_s, 0.0));
+}
+
+Directive directive_of(const Entry& entry, const Freshness& age, NodeId unit, std::string_view name,
+                       double stamp_s) {
+    const Instruction instruction = instruction_of(entry);
+    const Kind kind = usual_kind_of(instruction);
+    const std::optional<double> start_s =
+        kind == Kind::call_off ? std::nullopt : start_for(instruction, unit, name);
+    return {.given = giving_of(entry),
+            .kind = kind,
+            .remark = remark_in(std::string{entry.payload.begin(), entry.payload.end()}),
+            .is_superseded = is_superseded_at(entry, unit),
+            .stamped_s = static_cast<double>(entry.stamp) * stamp_s,
+            .start_s = start_s,
+            .start = start_of(start_s, entry, age),
+            .worth = Worth::no_record};
+}
+
 Folded fold(std::span<const Directive> commands, bool are_events) {
     Folded folded{.bearings = std::vector(commands.size(), Bearing::ended), .line = line_of(commands)};
     const CallOffs call_offs{commands};
@@ -211,7 +237,47 @@ Folded fold(std::span<const Directive> commands, bool are_events) {
     }
     std::ranges::reverse(folded.waiting);
     std::ranges::reverse(folded.sounding);
+    // A sound that is called off leaves the others.
+    if (are_events && folded.wanted && commands[*folded.wanted].kind == Kind::unsafe &&
+        call_offs.name(commands[*folded.wanted])) {
+        folded.wanted = folded.sounding.empty() ? std::nullopt : std::optional{folded.sounding.back()};
+    }
     return folded;
+}
+
+bool keep_recent(std::vector<Directive>& commands, bool are_events) {
+    constexpr std::size_t kept_max = 8;  // of those that are due
+    if (commands.size() <= 3 * kept_max) {
+        return false;
+    }
+    const Folded folded = fold(commands, are_events);
+    std::vector<bool> is_kept(commands.size());
+    std::set<std::string_view> remarks;
+    std::size_t due = 0;
+    for (const std::size_t place : folded.line | std::views::reverse) {
+        const Directive& command = commands[place];
+        const Bearing bearing = folded.bearings[place];
+        if (command.kind != Kind::call_off && bearing != Bearing::called_off &&
+            bearing != Bearing::replaced) {
+            is_kept[place] = is_due(command) ? ++due <= kept_max : bearing == Bearing::waits;
+        }
+        if (is_kept[place]) {
+            remarks.insert(command.remark);
+        }
+    }
+    for (std::size_t place = 0; place < commands.size(); ++place) {
+        if (commands[place].kind == Kind::call_off) {
+            is_kept[place] = remarks.contains(commands[place].remark) || place + kept_max >= commands.size();
+        }
+    }
+    std::vector<Directive> kept;
+    for (std::size_t place = 0; place < commands.size(); ++place) {
+        if (is_kept[place]) {
+            kept.push_back(std::move(commands[place]));
+        }
+    }
+    commands = std::move(kept);
+    return due > kept_max;
 }
 
 }  // namespace emberline

@@ -44,6 +44,11 @@ struct Directive {
 // For a reader that does not know a unit's safe action. It takes "close" and "stop" for that.
 [[nodiscard]] Directive::Kind usual_kind_of(const Instruction& instruction);
 
+// Of an entry at a unit that had that name then, with no record. `stamp_s` is the length of a stamp's tick.
+[[nodiscard]] Directive directive_of(const Entry& entry, const Freshness& age, NodeId unit,
+                                     std::string_view name, double stamp_s);
+[[nodiscard]] Start start_of(std::optional<double> start_s, const Entry& entry, const Freshness& age);
+
 enum class Bearing : std::uint8_t {
     counts,
     waits,       // for its start
@@ -65,5 +70,8 @@ struct Folded {
 // The commands are in the log's order, without the forged, repeated and overridden, and without superseded
 // ones that were not given in this incident. A siren's actions are events, and a gate's are positions.
 [[nodiscard]] Folded fold(std::span<const Directive> commands, bool are_events);
+// Drops those that can hardly matter again, so that a long incident costs no more than a short one. Every
+// waiting one stays. True if it has dropped one that a call-off of all the later ones would bring back.
+bool keep_recent(std::vector<Directive>& commands, bool are_events);
 
 }  // namespace emberline

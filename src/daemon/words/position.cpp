@@ -11,21 +11,32 @@
 
 namespace emberline {
 
-std::string state_of(std::map<std::string, std::string> positions) {
+std::string state_of(std::map<std::string, std::string> positions, const std::set<std::string>& troubled) {
     if (positions.size() == 1) {
         return positions.begin()->second;
     }
+    std::vector<std::pair<std::string, std::string>> ranked{positions.begin(), positions.end()};
+    std::ranges::stable_partition(ranked, [](const auto& one) { return one.first == gate_topic; });
     std::string state;
-    const auto add = [&](const std::string& topic, const std::string& position) {
+    const auto add = [&](const std::string& topic, std::string_view position) {
         const std::string longer =
             fmt::format("{}{}{} {}", state, state.empty() ? "" : ", ", topic, position);
-        state = short_text_fault(longer) ? state : longer;
+        const bool fits = !short_text_fault(longer);
+        state = fits ? longer : state;
+        return fits;
     };
-    if (const auto gate = positions.extract(std::string{gate_topic})) {
-        add(gate.key(), gate.mapped());
+    if (std::ranges::all_of(ranked, [&](const auto& one) { return add(one.first, one.second); })) {
+        return state;
     }
-    for (const auto& [topic, position] : positions) {
-        add(topic, position);
+    state.clear();
+    std::ranges::stable_partition(ranked, [&](const auto& one) { return troubled.contains(one.first); });
+    for (const auto& [topic, position] : ranked) {
+        std::string word = position.substr(0, position.find(' '));
+        word.erase(word.find_last_not_of(",;") + 1);
+        // A part of a word still differs from the wanted one.
+        while (!add(topic, word) && troubled.contains(topic) && word.size() > 1) {
+            word.pop_back();
+        }
     }
     return state;
 }

@@ -2,14 +2,17 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 namespace emberline {
 
 inline constexpr const char* unknown_position = "unknown";
 
-// By topic. If they do not all fit, the gate's is the last to be left out.
-[[nodiscard]] std::string state_of(std::map<std::string, std::string> positions);
+// By topic. If they do not all fit, each is cut to its first word. Those in trouble are the last to be left
+// out, and then the gate's.
+[[nodiscard]] std::string state_of(std::map<std::string, std::string> positions,
+                                   const std::set<std::string>& troubled = {});
 // Empty if the state gives none. One that names no topic is that of the unit's main one.
 [[nodiscard]] std::string position_in(std::string_view state, std::string_view topic, bool is_main);
 // The action that leads there: "close" for "Closed" and for "closed, 12 V".

@@ -76,7 +76,8 @@ TEST_F(Program, ThatIsAskedGivesItsFirstLineUnlessItFailsOrHangs) {
     EXPECT_EQ(ask("true"), "");
     EXPECT_EQ(ask("echo open; exit 1"), std::nullopt);
     EXPECT_EQ(ask("echo open; sleep 60", 1), std::nullopt);
-    EXPECT_EQ(ask("yes open 2> /dev/null"), std::nullopt);
+    EXPECT_EQ(ask("yes open 2> /dev/null", 1), std::nullopt);
+    EXPECT_EQ(ask("echo closed > /dev/stdout"), "closed");
 }
 
 TEST_F(Program, AProgramThatIsMissingOrCrashesSaysSo) {
