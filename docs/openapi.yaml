@@ -828,7 +828,8 @@ components:
         own_name: {type: string, nullable: true, description: "If this unit is a target: the name that it had at that index."}
         reported: {type: string, enum: [done, failed], description: "What this unit has reported of it, if that is among its last 256 reports."}
         came_in_time: {type: boolean, nullable: true, description: "If this unit is a target: it has an expiry, which had not surely passed when it was delivered here. The node keeps the last 256, and gives null for an older one."}
-        before_enrolment: {type: boolean, description: "Only if this unit is a target, and another still had its id then."}
+        before_enrolment: {type: boolean, description: "If this unit is a target: another still had its id then."}
+        revoked_since: {type: boolean, description: "If this unit is a target: the command's console has been revoked since it was logged."}
         counts_if_safe: {type: boolean, description: "Only if it is superseded at this unit, and may be a safe action. True if it is proven and of this incident, so the unit may carry it out unless it carries out a later command. Report it either way."}
         vs_installation: {type: string, enum: [before, after, unknown], description: "Which of the two the node can prove. It proves `before` only until its folder's first restart."}
         age_min_s: {type: number, description: "It is at least this old."}

@@ -449,6 +449,7 @@ void Actuator::note_situation(const NodeView& view, const InboxReading& reading,
     now.is_caught_up = view.is_caught_up;
     now.is_in_touch = view.is_in_touch;
     now.is_refilling = view.is_refilling;
+    now.is_retired = view.is_retired;
     if (std::exchange(now.delivered, view.delivered) != view.delivered) {
         now.delivered_since_s = now_s;
     }

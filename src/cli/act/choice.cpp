@@ -88,6 +88,9 @@ Ruling rule_on_unsafe(const Pending& command, const Situation& now) {
     if (!command.moved_in && command.seen.waited_s.value_or(now.within_s) >= now.within_s) {
         return {Ruling::Kind::refused, too_old};
     }
+    if (command.seen.is_disowned && command.request.start_s && !has_moved(command)) {
+        return {Ruling::Kind::refused, "its console was revoked"};
+    }
     if (command.index <= now.off_roster) {
         return {Ruling::Kind::refused, "off the roster since"};
     }
@@ -133,6 +136,9 @@ Ruling rule_on(const Pending& command, const Later& later, const Situation& now)
     }
     if (command.seen.precedes_skipped) {
         return {Ruling::Kind::unusable, "a later command was skipped"};
+    }
+    if (now.is_retired && command.request.start_s && !is_due(command)) {  // no call-off can reach it now
+        return {Ruling::Kind::unusable, "off the roster since"};
     }
     if (command.is_safe) {
         return rule_on_safe(command, now);

@@ -27,6 +27,7 @@ struct Situation {
     bool is_caught_up = false;  // false also if the node does not answer
     bool is_in_touch = false;
     bool is_refilling = false;
+    bool is_retired = false;
     LogIndex delivered = 0;
     double delivered_since_s = 0;
     std::optional<double> complete_since_s;  // it has known of nothing that it lacks

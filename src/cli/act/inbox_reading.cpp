@@ -50,7 +50,8 @@ double since_stamp_min_of(const Json& entry) {
 Sighting sighting_of(const Json& entry, const Entry& read, const NodeView& view) {
     const Stamp stamp = entry.at("stamp");
     // One that only waited at its console meanwhile has reached no earlier unit.
-    const bool is_later = view.installed && stamp > *view.installed && !entry.contains("before_enrolment");
+    const bool is_later =
+        view.installed && stamp > *view.installed && !entry.value("before_enrolment", false);
     const bool is_superseded = entry.contains("counts_if_safe");
     Sighting seen{
         .given = giving_of(read),
@@ -73,7 +74,8 @@ Sighting sighting_of(const Json& entry, const Entry& read, const NodeView& view)
         .expires_after_s = field_of<double>(entry, "expires_after_s"),
         .has_span = !entry.at("span").is_null(),
         .came_in_time = entry.value("came_in_time", Json(false)) != false,  // or it has forgotten
-        .before_installation = !is_later && entry.at("before_installation") == true};
+        .before_installation = !is_later && entry.at("before_installation") == true,
+        .is_disowned = entry.value("revoked_since", false)};
     if (entry.contains("reported")) {
         seen.reported = entry.at("reported") == "done" ? Outcome::done : Outcome::failed;
     }
@@ -184,6 +186,7 @@ NodeView view_node(const NodeCall& node) {
                   .delivered = status.at("delivered"),
                   .newest = status.at("newest_index"),
                   .is_refilling = status.at("entries_missing") > 0,
+                  .is_retired = status.value("orders", Json::object()).value("standing", "") == "retired",
                   .stamp_s = status.at("stamp_s"),
                   .evidence_age_s = field_of<double>(status, "evidence_age_s")};
     const bool is_linked =

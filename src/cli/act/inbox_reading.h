@@ -22,6 +22,7 @@ struct NodeView {
     LogIndex delivered = 0;
     LogIndex newest = 0;  // that it knows of
     bool is_refilling = false;
+    bool is_retired = false;
     bool is_in_touch = false;    // it hears a working mesh
     bool lacks_nothing = false;  // and knows of nothing that is on its way
     double stamp_s = 0;

@@ -28,6 +28,7 @@ struct Sighting {
     bool has_span = true;       // otherwise an earlier release logged it, and may have read it otherwise
     bool came_in_time = false;  // to the node
     bool before_installation = false;  // an earlier unit or data folder may have had it
+    bool is_disowned = false;          // its console has been revoked since
     bool was_refused = false;          // here, before the node gave up its history
     bool precedes_skipped = false;     // it waits, and the node has skipped a later command to the unit
     std::optional<Outcome> reported;   // the node's record, which stands in for one that was lost here

@@ -57,8 +57,8 @@ void Reporter::tell_position(TopicState& state) const {
     });
     const std::string done = in_force == state.commands.end() ? "" : "&done=" + url_encoded(in_force->cursor);
     const ApiReply reply = node_("POST",
-                                 fmt::format("/v1/state?topic={}&{}={}{}", url_encoded(state.topic.word()),
-                                             kind, url_encoded(state.position), done),
+                                 fmt::format("/v1/state?topic={}{}&{}={}", url_encoded(state.topic.word()),
+                                             done, kind, url_encoded(state.position)),
                                  {});
     if (!reply.ok()) {
         fail_with(reply);

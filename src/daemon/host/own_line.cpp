@@ -30,10 +30,11 @@ void add_own_fields(Document& line, const Node& node, const ReadEntry& read, con
                     const Entry& entry) {
     const NodeId self = config.id;
     if (std::ranges::count(entry.targets, self) > 0) {
-        if (may_follow_another(config) &&
-            node.roster().standing_of(config, entry.index) == Standing::awaited) {
-            line["before_enrolment"] = true;
-        }
+        const RosterLog& roster = node.roster();
+        line["before_enrolment"] =
+            may_follow_another(config) && roster.standing_of(config, entry.index) == Standing::awaited;
+        line["revoked_since"] =
+            roster.holder(entry.console).own_since > roster.holder(entry.console, entry.index).own_since;
         line["own_name"] = text_or_null(node.roster().name_at(self, entry.index));
         const OwnCommands& own = node.own_commands();
         line["came_in_time"] = entry.expires_after_s && own.may_be_forgotten(entry.index)

@@ -133,6 +133,30 @@ TEST(SpareGate, ThatWasOnOutOfReachTakesNoOpenOfTheOldUnit) {
     EXPECT_EQ(std::pair(gate.moves, gate.reports), std::pair(Words{}, Words{"1 older than this unit"}));
 }
 
+TEST(WaitingCommand, OfARevokedConsoleStartsOnlyIfItIsSafe) {
+    for (const auto& [text, report] :
+         {std::pair{"open *=60", "1 its console was revoked"}, {"close *=60", "1 done"}}) {
+        UnitRig gate;
+        gate.add(text);
+        gate.step();
+        gate.log[0]["revoked_since"] = true;
+        gate.status["mesh_time"] = 60;
+        gate.step_at({50, 51});
+        EXPECT_EQ(gate.reports, Words{report});
+    }
+}
+
+TEST(WaitingCommand, IsDroppedOnceItsUnitIsRetired) {
+    UnitRig gate;
+    gate.add("close *=60");
+    gate.step();
+    gate.status["orders"] = {{"standing", "retired"}};
+    gate.step();
+    gate.status["mesh_time"] = 60;
+    gate.step_at({50, 51});
+    EXPECT_THAT(gate.moves, IsEmpty());
+}
+
 TEST(Close, InAnEarlierReleasesWordsIsCarriedOut) {
     for (const auto& [text, report] : {std::pair{"close gate 7", "1 done"},
                                        {"Gate: close, now!", "1 done"},
