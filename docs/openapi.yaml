@@ -718,7 +718,6 @@ components:
         name: {type: string}
         reason: {type: string}
         stands_by: {type: boolean, description: "By the roster's kinds, this member of a zone owes no report."}
-        may_still_act: {type: boolean, description: "It is `cancelled`, but may be this unit's safe action, and the unit has yet to say whether it has carried it out."}
 
     Command:
       type: object
@@ -737,6 +736,7 @@ components:
         superseded_at: {type: array, nullable: true, items: {type: integer}, description: "The targets that owe a report, and at which another command holds instead, less those that have carried it out all the same. Null until this console knows of one, or that there is none."}
         superseded_by: {type: array, items: {type: integer, format: int64}, description: The indexes of those commands.}
         may_be_superseded: {type: boolean, description: "This console lacks entries, so it cannot tell for every target, and `superseded_at` may grow."}
+        may_still_act: {type: boolean, description: "It may be the safe action of a unit at which it is superseded, and that unit has yet to say whether it has carried it out."}
         confirmed: {type: boolean}
         receipts: {type: array, items: {$ref: "#/components/schemas/Receipt"}}
         not_on_roster: {type: array, items: {type: integer}, description: "Silent targets that this console's roster lacks."}

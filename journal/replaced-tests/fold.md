@@ -10,3 +10,4 @@
 | `SwappedGate.AnswersACommandThatOnlyWaited…` | It now swaps the unit. | It kept `act`'s file, which is the case of an emptied unit, and that now answers both commands. |
 | `test_the_preview_lists_what_stands_and_sends_nothing` | A gate with a timed "open" is also listed under the "close" that holds until then. | It still demands the exact list. |
 | `Program.ThatIsAskedGivesItsFirstLine…` | A sensor that prints without end gets 1 s. | It now runs out of time, where its write failed, and still gives no position. |
+| `test_running_it_again_or_sending_its_record_again_ends_nothing` | A repeat ends with 0 before the new incident's first command, and with 1 after it. | It tries both, and still demands that neither begins an incident. |

@@ -224,8 +224,9 @@ def test_new_incident_ends_no_command_that_came_after_the_preview_but_lets_a_bro
 def test_running_it_again_or_sending_its_record_again_ends_nothing(drill, cli):
     base = drill.consoles[0]
     index = begin(cli, base)
-    base.send("close", targets="gate-3", wait="delivered")
     assert cli("new-incident", "--data", base.data, "--after", 4, "--json")["incident_began_at"] == index
+    base.send("close", targets="gate-3", wait="delivered")
+    cli("new-incident", "--data", base.data, "--after", 4, code=1)
     record = base.log(1, start=index)[0]["payload_base64"]
     assert base.call("POST", "/v1/orders", base64.b64decode(record)).status == 200
     assert base.log(1, start=index + 2)[0]["verdict"] == "order"

@@ -180,7 +180,7 @@ def test_every_answer_fits_it_and_every_field_of_it_is_answered(named_mesh, oper
     send_at_once(named_mesh, b"shut", targets=call(console, "GET", "/v1/commands").lines[0]["receipts"][0]["name"])
     assert call(console, "POST", "/v1/commands", b"ours", subject="road-3", if_quiet_since=0).status == 200
     late = call(console, "POST", "/v1/commands", b"close", targets=gate.id, waited_s=600, expiry_s="never").json
-    assert late["receipts"][0]["may_still_act"]
+    assert late["may_still_act"]
     eventually(lambda: b"counts_if_safe" in call(gate, "GET", "/v1/inbox", superseded="true").body)
     call(gate, "GET", "/v1/log")
     assert call(console, "POST", "/v1/orders", b"unsigned").status == 409

@@ -65,10 +65,10 @@ def test_a_new_unit_that_refuses_an_open_does_not_read_done(site):  # noqa: F811
     eventually(lambda: row_at(site.base)["condition"] == "failed")
 
 
-def test_a_reports_state_is_its_own_topics(make_mesh):
-    mesh = make_mesh(consoles=1, relays=1, labels={2: "dam,north"}, kinds={2: "gate valve"})
-    mesh.start()
-    base, unit = mesh.nodes
+def test_a_reports_state_is_its_own_topics(site):  # noqa: F811
+    base, unit = site.base, site.relay
+    site.rows[unit.id] = "gate valve,dam,"
+    site.change("--rename")
     index = base.send("valve shut", targets=unit.id, wait="delivered")["index"]
     assert unit.call("POST", "/v1/state", state="open", topic="gate").status == 200
     eventually(lambda: unit.call("POST", f"/v1/log/{index}/done", state="closed").status == 200)

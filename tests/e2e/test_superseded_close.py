@@ -14,8 +14,7 @@ def give_late(site, winner):  # noqa: F811
 
     def last_word():
         command = site.truck.call("GET", f"/v1/commands/{ticket}").json
-        receipt = command["receipts"][0]
-        return receipt["state"] in ("done", "cancelled") and not receipt.get("may_still_act") and command
+        return command["receipts"][0]["state"] in ("done", "cancelled") and not command["may_still_act"] and command
     return eventually(last_word)
 
 

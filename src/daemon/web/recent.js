@@ -18,7 +18,7 @@ function namesOf(receipts) {
   return names.join(", ") + (receipts.length > NAMES_SHOWN ? ` and ${receipts.length - NAMES_SHOWN} more` : "");
 }
 
-function receiptsInWords({ receipts, zone, topic }) {
+function receiptsInWords({ receipts, zone, topic, may_still_act: mayStillAct }) {
   const acting = receipts.filter((each) => !each.stands_by);
   const having = (state) => acting.filter((receipt) => receipt.state === state);
   if (topic === "message") {
@@ -29,7 +29,7 @@ function receiptsInWords({ receipts, zone, topic }) {
     acting.length === 0 && "It names no unit that will report.",
     (acting.length > 1 || zone) && `${having("done").length} of ${countOf(acting.map(({ target }) => unitWith(target) || {}))} done.`,
     ...Object.entries(LEADS).map(([state, lead]) => having(state).length > 0 && `${lead} ${namesOf(having(state))}.`),
-    acting.some((receipt) => receipt.may_still_act) && "A unit may still carry it out, if it is its safe action.",
+    mayStillAct && "A unit may still carry it out, if it is its safe action.",
     having("cancelled").length > 0 && "If it is still wanted there, give it again.",
   ].filter(Boolean).join(" ");
 }
