@@ -11,6 +11,7 @@
 #include "cli/operate/node_target.h"
 #include "core/base/short_text.h"
 #include "daemon/words/instruction.h"
+#include "table/text.h"
 
 namespace emberline::act {
 namespace {
@@ -58,6 +59,15 @@ void note_read_through(LogIndex index, std::vector<Pending>& commands) {
 // It has skipped that entry, or has been emptied and is yet to refill it.
 bool only_lacks(const NodeView& view, LogIndex index) {
     return index < view.first_index || (index > view.delivered && !view.is_caught_up);
+}
+
+// Any other event is wanted once for each command, and JSON may ask for more than its action.
+bool may_join(const Pending& command, const Pending& running, const Topic& topic) {
+    const bool is_plain =
+        !trimmed(command.payload).starts_with('{') && !trimmed(running.payload).starts_with('{');
+    return topic.word() == siren_topic && !command.is_call_off &&
+           command.request.action == running.request.action &&
+           (is_plain || command.payload == running.payload);
 }
 
 }  // namespace
@@ -850,8 +860,7 @@ bool Actuator::must_stop(const Pending& running) {
     }
     // An event that is done may sound on for an hour. Another of its sort joins it.
     if (is_event && std::ranges::count(state_.commands, running.cursor, &Pending::cursor) == 0) {
-        if (const std::optional<Pending> next = settle();
-            next && !next->is_call_off && next->request.action == running.request.action) {
+        if (const std::optional<Pending> next = settle(); next && may_join(*next, running, state_.topic)) {
             note_sound(*next, true);
             note_move(*next, "");
         }

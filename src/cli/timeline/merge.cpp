@@ -54,9 +54,10 @@ void add_knowledge(LogLine& line, const LogLine& other) {
     const auto open = [](const std::string& receipts) {
         int count = 0;
         for (const nlohmann::json& receipt : nlohmann::json::parse(receipts)) {
-            count += (receipt.at("state") == "unknown" ? 3 : 0) +
-                     (receipt.at("state") == "delivered" ? 2 : 0) +
-                     (receipt.at("state") == "done" ? 1 : 0);  // it may yet be disputed
+            count += (receipt.at("state") == "unknown" ? 4 : 0) +
+                     (receipt.at("state") == "delivered" ? 3 : 0) +
+                     (receipt.at("state") == "cancelled" ? 2 : 0) +  // a safe action may yet be done
+                     (receipt.at("state") == "done" ? 1 : 0);        // it may yet be disputed
         }
         return count;
     };

@@ -72,7 +72,12 @@ std::optional<StandingCommands::Stretch> StandingCommands::search(Node& node, In
                              may_outlast_its_rivals(node, std::bind_front(&Node::read, &node, now), *entry));
         if (counts && !is_void(*entry) && !forged_.contains(entry->hash) && sets_something(topic) &&
             owes_report(*entry, unit, label.kind)) {
+            // A console keeps a copy for each of a zone's members.
             command.given = std::move(*entry);
+            command.given.proof = {};
+            command.given.wording.reset();
+            command.given.targets = std::vector{unit};
+            command.given.superseded_at = std::vector(command.is_superseded ? 1 : 0, unit);
             found.topics[topic].push_back(std::move(command));
         }
     }

@@ -33,7 +33,7 @@ public:
 
 private:
     struct Stretch {
-        std::map<std::string, std::vector<Directive>> topics;  // each `given` is the whole entry
+        std::map<std::string, std::vector<Directive>> topics;  // each `given` is the entry as at that unit
         std::set<std::string> thinned;                         // these topics have had more
         LogIndex unread_through = 0;                           // it has stopped short of these
         bool has_gap = false;

@@ -246,7 +246,7 @@ Folded fold(std::span<const Directive> commands, bool are_events) {
 }
 
 bool keep_recent(std::vector<Directive>& commands, bool are_events) {
-    constexpr std::size_t kept_max = 8;  // of those that are due
+    constexpr std::size_t kept_max = 4;  // of those that are due
     if (commands.size() <= 3 * kept_max) {
         return false;
     }

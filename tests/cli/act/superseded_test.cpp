@@ -157,6 +157,21 @@ TEST(WaitingCommand, IsDroppedOnceItsUnitIsRetired) {
     EXPECT_THAT(gate.moves, IsEmpty());
 }
 
+TEST(Event, ThatIsNoSoundRunsOnceForEachCommand) {
+    Topic topic = Topic::declare("pump", "dose,off", "off");
+    topic.once = true;
+    UnitRig pump{topic};
+    pump.keeps_moving = [&] {
+        if (++pump.now_s == 5) {
+            pump.add("pump dose: the second");
+        }
+        return pump.now_s < 10;
+    };
+    pump.add("pump dose");
+    pump.step_at({0, 11});
+    EXPECT_EQ(pump.moved, (std::vector<LogIndex>{1, 2}));
+}
+
 TEST(Close, InAnEarlierReleasesWordsIsCarriedOut) {
     for (const auto& [text, report] : {std::pair{"close gate 7", "1 done"},
                                        {"Gate: close, now!", "1 done"},
