@@ -990,11 +990,13 @@ components:
         history:
           type: object
           description: "A `go-on` without a quorum begins a new history. Units of two histories share no entry past its start."
-          required: [name, began_after, halted_by, met]
+          required: [name, began_after, halted_by, working, weight, met]
           properties:
             name: {type: string, description: "Four hex digits; `0000` for a mesh's first."}
             began_after: {type: integer, format: int64}
             halted_by: {type: string, nullable: true, description: "The working history that has halted this node."}
+            working: {type: string, nullable: true, description: "The strongest other history that it knows to work, however far off."}
+            weight: {type: integer, description: "Its own history's voters, or the units that it claims. The lighter of two that meet halts."}
             met: {type: array, items: {type: string}, description: "The others that it has heard of since it started."}
         view_name: {type: integer, format: int64}
         voter: {type: boolean}

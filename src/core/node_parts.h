@@ -74,6 +74,8 @@ private:
     // These are in node_history.cpp.
     [[nodiscard]] std::optional<std::string> begin_history(Instant now, const History& history,
                                                            std::span<const Bytes> enclosed);
+    [[nodiscard]] HistoryCaller::Host history_caller_host();
+    [[nodiscard]] bool must_hesitate(Instant now) const;
     [[nodiscard]] LogPosition told_position();
     [[nodiscard]] HistoryWatch::Stake stake(Instant now);
     [[nodiscard]] std::optional<Instant> order_worked(Instant now, Stamp mesh_time) const;

@@ -9,7 +9,7 @@ namespace emberline {
 inline constexpr std::chrono::seconds resend_gap{2};
 
 struct HistoryWish {
-    bool abandons = false;  // it counts as many as the history that has halted the node, whoever answers
+    bool abandons = false;                // it outweighs the history that the node has met, whoever answers
     std::function<void()> check = [] {};  // throws if the desk's status shows that none is needed after all
     // Of the unheard_spares(), those that were switched on, and those that were not.
     std::vector<NodeId> swapped;
@@ -26,6 +26,8 @@ struct HistoryWish {
 // looks just like a spare in its drawer.
 [[nodiscard]] std::vector<NodeId> unheard_spares(const OrderDesk& desk);
 [[nodiscard]] std::string ask_about_spares(const std::vector<NodeId>& ids);
+// Which side halts if the node's present history still works elsewhere, and meets a new one of few units.
+[[nodiscard]] std::string foretell_meeting(const nlohmann::json& status);
 // Throws InputError if that node can never begin a history, or the wish leaves a spare in doubt.
 void require_fit_to_begin(const OrderDesk& desk, const HistoryWish& wish);
 

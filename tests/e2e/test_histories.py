@@ -56,6 +56,26 @@ def test_the_working_side_raises_an_alarm_and_abandons_nothing(met, cli):
     assert base.status()["go_on_serial"] == 0
 
 
+def test_a_paused_node_beside_a_working_history_goes_on_only_by_abandoning_it(mesh, cli):
+    base, truck = mesh.consoles
+    base.send("shared")
+    for node in mesh.nodes:
+        node.log(1)
+    truck.kill()
+    base.send("the truck lacks this", wait="delivered")
+    mesh.swap([base, *mesh.relays], [truck])
+    go_on_alone(truck, cli)
+    base.start()
+    theirs = history_of(truck)
+    eventually(lambda: base.status()["history"]["working"] == theirs)
+    gone = ",".join(str(relay.id) for relay in mesh.relays if relay.id in base.status()["voters"])
+    for choice in [], ["--view", base.status()["view"], "--gone", gone]:
+        assert f"add --abandon-mesh {theirs}" in cli("go-on", "--data", base.data, *choice, code=2).stderr
+    assert base.status()["go_on_serial"] == 0
+    advice = cli("go-on", "--data", base.data, "--gone", gone, "--abandon-mesh", theirs, code=1).stdout
+    assert f"This halts history {theirs}" in advice
+
+
 def test_a_gate_that_went_on_alone_comes_back_by_itself_and_confirms(mesh, cli):
     base, gate = mesh.consoles[0], mesh.relays[-1]
     base.send("shared")

@@ -21,7 +21,7 @@ void fuzz(ByteView input) {
     HistoryCall call{.record = record, .echoes = {caller.question(now).challenge}};
     call.proofs = {proof_of(config.key, call)};
     caller.hear_call(now, write_history_call(call_key(config), call));
-    watch.hear_notice(now, 1, {HistoryWatch::halt_key, 1, record});
+    watch.hear_notice(now, 1, {HistoryWatch::key_of(1), 1, record});
     require(watch.met().empty() && !watch.step(now, 1, {}) && !watch.halted_by(), "no signature is guessed");
 }
 

@@ -225,13 +225,13 @@ Bytes frame_of_next_format(const MeshKey& key) {
     const Origin origin{node(9), BootId{1}, 1, 0};
     const Bytes body(1);
     BitWriter out;
-    out.bits(6, 3);
+    out.bits(0, 3);
     out.flag(true);
     out.bits(origin.view, 4);
     out.bits(static_cast<std::uint64_t>(origin.node), node_bits);
     out.bits(static_cast<std::uint64_t>(origin.boot), boot_bits);
     out.bits(static_cast<std::uint64_t>(origin.slot), 40);
-    for (const unsigned field : {origin.view, 2 * origin.key + 1, wire_format_version + 1 - 6}) {
+    for (const unsigned field : {origin.view, 2 * origin.key + 1, wire_format_version + 1 - 7}) {
         out.number(field);
     }
     out.bits(0, 16);

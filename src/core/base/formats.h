@@ -3,7 +3,7 @@
 
 namespace emberline {
 
-inline constexpr unsigned wire_format_version = 6;
+inline constexpr unsigned wire_format_version = 7;
 inline constexpr unsigned disk_format_version = 6;
 
 // Each format only adds to the one before, so an older folder needs nothing but its new number.

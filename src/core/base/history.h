@@ -1,6 +1,7 @@
 // A history of the log, as the register declares it when a mesh must go on without its quorum.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <optional>
 
@@ -15,7 +16,7 @@ inline constexpr std::size_t history_ends_max = 8;
 inline constexpr std::uint16_t history_seats_max = 3;
 inline constexpr std::uint64_t history_serial_max = std::uint64_t{1} << 48U;
 // With its mark and signature. The rest of a frame is for the call that carries it.
-inline constexpr std::size_t history_bytes_max = 192;
+inline constexpr std::size_t history_bytes_max = 180;
 
 // A log has the entries of that history up to this index.
 struct HistoryEnd {
@@ -30,7 +31,7 @@ struct History {
     // It begins after this entry.
     LogIndex base_index = 0;
     LogHash base_hash = 0;
-    // So many units answered the census, of so many on the roster.
+    // Its claim to weigh more than its voters, as claim_of() gives it, and the units on the roster.
     std::uint16_t count = units_max;
     std::uint16_t roster = units_max;
     // `go-on` waits for so many voters. The count is believed only if they come.
@@ -61,9 +62,16 @@ struct History {
     return std::pair{one.serial, one.name} > std::pair{other.serial, other.name};
 }
 
-// A first history counts the whole roster, so only a record that most units answered outweighs it.
+// With each one's present weight as its count. A first history weighs the whole roster.
 [[nodiscard]] inline bool outweighs(const History& later, const History& earlier) {
-    return 2 * later.count > later.roster || later.count >= earlier.count;
+    return 2 * later.count > later.roster || later.count > earlier.count;
+}
+
+// The count for a new record. A few units claim nothing, unless they abandon a history of that weight.
+[[nodiscard]] inline std::uint16_t claim_of(std::size_t answered, std::size_t roster,
+                                            std::optional<std::size_t> abandoned) {
+    return static_cast<std::uint16_t>(
+        std::max(2 * answered > roster ? answered : 1, abandoned ? std::min(*abandoned + 1, roster) : 0));
 }
 
 // The fields that are signed. Check the reader's ok() afterwards.

@@ -14,8 +14,11 @@ namespace {
 
 constexpr unsigned version_bits = 3;
 constexpr unsigned tiny_version = 7;
-// The last that fits the label's first field. From there on, a full label tells the rest of the version.
-constexpr unsigned version_shown_max = tiny_version - 1;
+// The label's first field has the version up to 6, and 0 for any from 7 on. From 6 on, a full label
+// may add to it.
+constexpr unsigned first_version_that_adds = 6;
+constexpr unsigned version_shown = 0;
+constexpr unsigned version_meant = 7;
 constexpr unsigned first_version_with_keys = 2;
 constexpr unsigned later_versions_max = 255;
 constexpr unsigned history_bits = 16;
@@ -31,7 +34,7 @@ Bytes write_label(const Origin& origin, LabelForm form) {
         out.bits(node_hash(origin.node), node_hash_bits);
         return std::move(out).take();
     }
-    out.bits(version_shown_max, version_bits);
+    out.bits(version_shown, version_bits);
     out.flag(form == LabelForm::full);
     out.bits(origin.view, view_low_bits);
     out.bits(static_cast<std::uint64_t>(origin.node), node_bits);
@@ -39,10 +42,10 @@ Bytes write_label(const Origin& origin, LabelForm form) {
         out.bits(static_cast<std::uint64_t>(origin.boot), boot_bits);
         out.bits(static_cast<std::uint64_t>(origin.slot), slot_bits);
         out.number(origin.view >> view_low_bits);
-        const bool has_more = wire_format_version > version_shown_max || origin.history != 0;
+        const bool has_more = wire_format_version > version_meant || origin.history != 0;
         out.number(2 * std::uint64_t{origin.key} + (has_more ? 1 : 0));
         if (has_more) {
-            out.number(wire_format_version - version_shown_max);
+            out.number(wire_format_version - version_meant);
             out.bits(origin.history, history_bits);
         }
     }
@@ -72,6 +75,10 @@ unsigned node_hash(NodeId node) {
     return (static_cast<std::uint32_t>(node) * 0x9E3779B1U) >> (32 - node_hash_bits);
 }
 
+std::uint64_t clear_label(ClearKind kind) {
+    return version_shown | static_cast<unsigned>(kind) << (version_bits + 1);
+}
+
 std::optional<Label> read_label(ByteView frame) {
     BitReader in{frame};
     Label label;
@@ -80,6 +87,7 @@ std::optional<Label> read_label(ByteView frame) {
         return Label{
             wire_format_version, LabelForm::tiny, {}, 1, static_cast<unsigned>(in.bits(node_hash_bits))};
     }
+    label.version = label.version == version_shown ? version_meant : label.version;
     label.form = in.flag() ? LabelForm::full : LabelForm::brief;
     label.origin.view = in.bits(view_low_bits);
     label.origin.node = static_cast<NodeId>(in.bits(node_bits));
@@ -87,7 +95,7 @@ std::optional<Label> read_label(ByteView frame) {
         label.origin.boot = BootId{in.bits(boot_bits)};
         label.origin.slot = static_cast<Slot>(in.bits(slot_bits));
         label.origin.view |= in.number_up_to(~ViewNumber{0} >> view_low_bits) << view_low_bits;
-        if (label.version == version_shown_max) {
+        if (label.version >= first_version_that_adds) {
             const std::uint64_t key_and_more = in.number_up_to(2 * std::uint64_t{~KeyNumber{0}} + 1);
             label.origin.key = key_and_more / 2;
             if (key_and_more % 2 == 1) {
@@ -97,7 +105,7 @@ std::optional<Label> read_label(ByteView frame) {
         } else if (label.version >= first_version_with_keys) {
             label.origin.key = in.number_up_to(~KeyNumber{0});
         }
-    } else if (label.version == version_shown_max) {
+    } else if (label.version == version_meant) {
         label.version = wire_format_version;
     }
     label.bytes = frame.size() - in.bits_left() / 8;

@@ -34,6 +34,11 @@ enum class LabelForm : std::uint8_t { brief, full, tiny };
 
 [[nodiscard]] unsigned node_hash(NodeId node);
 
+// A frame in the clear starts as a brief label that names no node, which no sealed frame has.
+enum class ClearKind : std::uint8_t { key_answer, key_call, history_call, letter };
+inline constexpr unsigned clear_label_bits = 24;
+[[nodiscard]] std::uint64_t clear_label(ClearKind kind);
+
 struct Label {
     unsigned version = 0;
     LabelForm form = LabelForm::brief;

@@ -1,8 +1,8 @@
 #include "core/wire/key_answer.h"
 
-#include "core/base/formats.h"
 #include "core/base/two_way.h"
 #include "core/port/crypto.h"
+#include "core/wire/frame_cipher.h"
 
 namespace emberline {
 
@@ -10,12 +10,9 @@ namespace {
 
 using namespace two_way;
 
-// A brief label that names no node, which no sealed frame has.
-constexpr unsigned label_bits = 24;
-constexpr std::uint64_t label = wire_format_version;
-
 void code_answer(auto& io, auto& answer) {
-    check(io, bits(io, label, label_bits) == label);
+    const std::uint64_t label = clear_label(ClearKind::key_answer);
+    check(io, bits(io, label, clear_label_bits) == label);
     number(io, answer.number);
     list(io, answer.wraps, {.most = key_answer_wraps_max, .least = 1}, [&](auto& offer) {
         bits(io, offer.first, node_bits);

@@ -5,23 +5,14 @@
 #include <boost/endian/conversion.hpp>
 
 #include "core/base/bits.h"
-#include "core/base/formats.h"
 #include "core/port/crypto.h"
 #include "core/wire/frame_cipher.h"
 
 namespace emberline {
 
-namespace {
-
-// As a key answer's, but with view 1.
-constexpr unsigned label_bits = 24;
-constexpr std::uint64_t label = wire_format_version | 1U << 4U;
-
-}  // namespace
-
 Bytes write_key_call(MeshId mesh, const KeyCall& call) {
     BitWriter out;
-    out.bits(label, label_bits);
+    out.bits(clear_label(ClearKind::key_call), clear_label_bits);
     out.bits(static_cast<std::uint64_t>(call.node), node_bits);
     out.number(call.view);
     out.number(call.key);
@@ -38,7 +29,7 @@ Bytes write_key_call(MeshId mesh, const KeyCall& call) {
 
 std::optional<KeyCall> read_key_call(MeshId mesh, ByteView frame) {
     BitReader in{frame};
-    if (in.bits(label_bits) != label) {
+    if (in.bits(clear_label_bits) != clear_label(ClearKind::key_call)) {
         return std::nullopt;
     }
     const KeyCall call{.node = static_cast<NodeId>(in.bits(node_bits)),

@@ -420,13 +420,13 @@ TEST_F(Orders, TheLongestHistoryFitsItsBoundAndComesBackOnlyFromItsOwnAuthority)
     EXPECT_FALSE(history_reader(Authority{{8}}.public_key())(longest.signed_record));
 }
 
-TEST(History, OutweighsAnEarlierOneByMostOfTheRosterOrByAsManyUnits) {
+TEST(History, OutweighsAnEarlierOneByMostOfTheRosterOrByMoreWeight) {
     const History truck{.serial = 1, .count = 4, .roster = 600};
     EXPECT_FALSE(outweighs(truck, History{}));
     EXPECT_FALSE(outweighs({.count = 300, .roster = 600}, History{}));
     EXPECT_TRUE(outweighs({.count = 301, .roster = 600}, History{}));
-    EXPECT_TRUE(outweighs({.count = 4, .roster = 600}, truck));
-    EXPECT_FALSE(outweighs({.count = 3, .roster = 600}, truck));
+    EXPECT_TRUE(outweighs({.count = 5, .roster = 600}, truck));
+    EXPECT_FALSE(outweighs({.count = 4, .roster = 600}, truck));
 }
 
 TEST(KeyNumber, CostsAFullLabelNothingAtFirstAndAnyFits) {

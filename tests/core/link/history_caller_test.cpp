@@ -51,14 +51,21 @@ struct Unit {
     Unit(std::uint16_t id, Instant now, const Records& records = {})
         : config{.id = NodeId{id}, .founders = {{NodeId{1}, BootId{77}}}},
           watch(records, writes, gossip, history_reader(public_key_of(authority)), now),
-          caller({config, watch, keys, [this](LogIndex) { return hash; }},
+          caller({config, watch, keys, [this](LogIndex) { return hash; }, [](Instant, ByteView) {},
+                  [this] { return voters; },
+                  [this](KeyNumber, SeatedUnit one) {
+                      return knows_orders ? std::optional{shut_out.contains(one.id)} : std::nullopt;
+                  }},
                  BootId{id + static_cast<std::uint64_t>(now.time_since_epoch().count())}) {}
 
     std::optional<History> step(Instant now, bool can_follow, Kind stake = Kind::full) {
         return watch.step(now, now.time_since_epoch() / stamp_tick,
                           {stake, can_follow ? LogPosition{} : past_base});
     }
-    void work(Instant now) { watch.follow_order(now, now.time_since_epoch() / stamp_tick, now, 9); }
+    void work(Instant now) {
+        watch.follow_seats(keys.number(), std::array{voters[0].id, voters[1].id, voters[2].id});
+        watch.follow_order(now, now.time_since_epoch() / stamp_tick, now, 9);
+    }
 
     NodeConfig config;
     WriteQueue writes;
@@ -67,6 +74,9 @@ struct Unit {
     Keys keys{config};
     HistoryCaller caller;
     std::optional<LogHash> hash;
+    std::vector<SeatedUnit> voters{{NodeId{7}}, {NodeId{8}}, {NodeId{9}}};
+    std::set<NodeId> shut_out;
+    bool knows_orders = true;
 };
 
 class TwoHistories : public testing::Test {
@@ -187,7 +197,7 @@ TEST_F(TwoHistories, AHaltOutlastsARestartAndItsNoticeLapsesWithTheCalls) {
         exchange();
     }
     std::ignore = unit.step(now, false);
-    const Notice notice = unit.gossip.notices().at(HistoryWatch::halt_key);
+    const Notice notice = unit.gossip.notices().at(HistoryWatch::key_of(history.name));
     Records saved;
     for (const WriteBatch batch = unit.writes.take_batch().value();
          const auto& [key, value] : batch.records) {
@@ -204,7 +214,16 @@ TEST_F(TwoHistories, AHaltOutlastsARestartAndItsNoticeLapsesWithTheCalls) {
 }
 
 TEST_F(TwoHistories, ANoticeOfAHistoryThatFewAnsweredHaltsNobody) {
-    unit.watch.hear_notice(now, 100, {HistoryWatch::halt_key, 100, history_of(2).signed_record});
+    const History small = history_of(2);
+    BitWriter claim;
+    claim.number(2);
+    claim.number(0);
+    claim.bits(0, 32);
+    claim.raw(small.signed_record);
+    unit.watch.follow_order(now, 1, now, 9);
+    Bytes body = std::move(claim).take();
+    unit.watch.hear_notice(now += 90s, 100, {HistoryWatch::key_of(small.name), 100, body});
+    EXPECT_EQ(unit.watch.met(), std::vector{small});
     EXPECT_FALSE(unit.watch.halted_by());
 }
 
@@ -247,6 +266,92 @@ TEST_F(TwoHistories, AUnitWithALaterKeyHaltsThoughItsLogLeadsThere) {
     EXPECT_FALSE(unit.step(now, true));
 }
 
+TEST_F(TwoHistories, AUnitVouchesUnderABorrowedKeyOnlyForVotersOfWhichMostAreKnownToKeepIt) {
+    unit.keys.change_to(1, {1});
+    unit.knows_orders = false;
+    exchange();
+    talk(100);
+    EXPECT_FALSE(unit.watch.halted_by());
+    unit.knows_orders = true;
+    unit.shut_out = {NodeId{7}, NodeId{8}};
+    talk(100);
+    EXPECT_FALSE(unit.watch.halted_by());
+    rival.voters[0].id = NodeId{6};
+    talk(100);
+    EXPECT_EQ(unit.watch.halted_by(), history);
+}
+
+TEST_F(TwoHistories, ARulingHoldsOnlyForTheVotersThatWereNamed) {
+    unit.keys.change_to(1, {1});
+    unit.shut_out = {NodeId{5}, NodeId{6}};
+    for (int round = 0; round < 2; ++round) {
+        rival.caller.hear_call(now, unit.caller.answer(now, rival.caller.question(now)));
+    }
+    rival.voters = {{NodeId{5}}, {NodeId{6}}, {NodeId{9}}};
+    let_rival_work();
+    exchange();
+    EXPECT_FALSE(unit.watch.strongest(now));
+}
+
+TEST_F(TwoHistories, ARecordedCallWithALaterKeyHoldsDeliveryBackOnlyOnce) {
+    rival.keys.change_to(1, {1});
+    let_rival_work();
+    const Bytes recorded = rival.caller.answer(now, {});
+    for (int second = 0; second < 600; ++second) {
+        unit.caller.hear_call(now += 1s, recorded);
+        ASSERT_EQ(unit.caller.doubts_own_order(now), second < 30);
+    }
+}
+
+TEST_F(TwoHistories, HearsayIsProvedUnderNoLaterKeyThanItCameWith) {
+    for (const bool is_borrowed : {true, false}) {
+        Unit between{3, now};
+        let_rival_work();
+        between.caller.hear_call(now, rival.caller.answer(now, between.caller.question(now)));
+        ASSERT_TRUE(between.watch.strongest(now));
+        Unit plain{4, now - 10s};
+        plain.caller.hear_call(now, between.caller.answer(now, plain.caller.question(now)));
+        EXPECT_TRUE(plain.watch.strongest(now));
+
+        unit.keys.change_to(1, {1});
+        if (is_borrowed) {
+            const History other = history_of(1);
+            unit.watch.enter(now, other);
+            between.caller.hear_call(now, unit.caller.answer(now, between.caller.question(now)));
+        } else {
+            between.keys.change_to(1, {1});
+        }
+        unit.caller.hear_call(now, between.caller.answer(now, unit.caller.question(now)));
+        EXPECT_FALSE(unit.watch.strongest(now));
+    }
+}
+
+// An idle order moves only when it is asked, and a meeting asks.
+TEST_F(TwoHistories, AUnitFollowsALighterHistoryOnlyAfterItsOrderHasStoodSinceTheyMet) {
+    rival.watch.enter(now, history_of(1));
+    unit.work(now);
+    now += 90s;
+    const Instant met = now;
+    while (!unit.step(now, true) && now < met + 2min) {
+        rival.watch.follow_order(now, 1, now, 1);
+        exchange();
+    }
+    EXPECT_GE(now, met + 70s);
+    EXPECT_LT(now, met + 80s);
+}
+
+TEST_F(TwoHistories, ARivalThatDoesNotGiveWayIsLastingAfterFiveMinutes) {
+    rival.watch.enter(now, history_of(1));
+    for (const Instant met = now; now < met + 6min;) {
+        unit.work(now);
+        let_rival_work();
+        exchange();
+        ASSERT_TRUE(now > met + 5min || !unit.watch.has_lasting_rival(now));
+    }
+    EXPECT_TRUE(unit.watch.has_lasting_rival(now));
+    EXPECT_FALSE(unit.watch.has_lasting_rival(now + 2min));
+}
+
 TEST(TwoKeys, DoNotKeepSoundUnitsFromMeeting) {
     struct Meeting : TwoHistories {
         bool halts(KeyNumber own, KeyNumber others) {
@@ -287,12 +392,15 @@ TEST(Letter, TheLongestFitsAFrameShowsNothingAndOpensOnlyUnchangedUnderItsKey) {
 TEST(HistoryCall, TheLongestFitsAFrameAndIsReadOnlyInItsMeshAndOnlyUnchanged) {
     constexpr KeyNumber key = (1U << 24U) - 1;
     HistoryCall call{.record = Bytes(history_bytes_max, 7),
-                     .question = {{NodeId{9}, key, 5, 5, LogIndex{1} << 36U}},
+                     .question = {{NodeId{9}, key, 5, 5, LogIndex{1} << 36U,
+                                   std::vector(voters_max, SeatedUnit{NodeId{9}, 255})}},
+                     .weight = units_max,
                      .key = key};
     EXPECT_LE(write_history_call({1}, call).size(), frame_bytes_max);
     EXPECT_EQ(read_history_call({1}, write_history_call({1}, call)), call);
-    call = {call.record, {}, true, true, true, true, true, 100s, {8, 9}, key, {{NodeId{9}, KeyWrap{3}}},
-            {4, 5}};
+    call = {call.record, {},   true, true,   true, true,
+            units_max,   true, 100s, {8, 9}, key,  {{NodeId{9}, KeyWrap{3}}},
+            {4, 5},      {6}};
     const Bytes frame = write_history_call({1}, call);
     EXPECT_LE(frame.size(), frame_bytes_max);
     EXPECT_EQ(read_history_call({1}, frame), call);

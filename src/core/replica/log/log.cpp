@@ -119,6 +119,13 @@ void Log::set_holds_back(bool holds_back) {
     std::ignore = entry_store_.change();  // which brings the next step
 }
 
+void Log::set_hesitates(bool hesitates) {
+    if (!hesitates && is_hesitating()) {
+        std::ignore = entry_store_.change();  // which brings the next step
+    }
+    hesitates_ = hesitates;
+}
+
 void Log::end_at(LogPosition last) {
     LogState& log = entry_store_.change();
     log.tip = last;
@@ -250,7 +257,7 @@ bool Log::judge_next() {
     const LogPosition judged = state().judged;
     const LogIndex index = judged.index + 1;
     // Closing one gap can free millions of entries, so only a few are judged for each write.
-    if (is_halted() || keeps_back(index) || index > delivered_ + entries_read_at_once_max) {
+    if (is_halted() || hesitates_ || keeps_back(index) || index > delivered_ + entries_read_at_once_max) {
         return false;
     }
     std::optional<StoredEntry> stored = entry_store_.read(index);

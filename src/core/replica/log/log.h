@@ -51,6 +51,11 @@ public:
     void set_has_seen_order(bool has_seen);
     // It goes on taking and serving entries, and delivers none.
     void set_holds_back(bool holds_back);
+    // Likewise, but only for a moment: its listener still sees each entry as it is stored.
+    void set_hesitates(bool hesitates);
+    [[nodiscard]] bool is_hesitating() const {
+        return hesitates_ && state().judged.index < state().tip.index;
+    }
     // Drops the entries past that one, none of which is delivered, and forgets any fork.
     void end_at(LogPosition last);
     // Gives up whatever is missing, now and when the node first learns where the mesh's log ends.
@@ -131,6 +136,7 @@ private:
     bool late_start_ordered_;
     bool has_seen_order_ = true;
     bool holds_back_ = false;
+    bool hesitates_ = false;
     bool has_heard_mesh_ = false;                          // in this boot
     std::optional<Stamp> tip_bound_;                       // once it has
     std::pair<LogIndex, std::optional<Stamp>> last_jump_;  // the tip that it led to, and the bound then

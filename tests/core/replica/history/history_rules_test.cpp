@@ -98,6 +98,13 @@ TEST(HistoryRules, AnotherLogOfTheBasesLengthDoesNotLeadThere) {
     EXPECT_FALSE(leads_to({}, {5, 2}, later));
 }
 
+TEST(HistoryRules, ARecordClaimsOnlyMostOfTheRosterOrOneMoreThanWhatItAbandons) {
+    EXPECT_EQ(claim_of(10, roster, std::nullopt), 1);
+    EXPECT_EQ(claim_of(11, roster, std::nullopt), 11);
+    EXPECT_EQ(claim_of(2, roster, 9), 10);
+    EXPECT_EQ(claim_of(2, roster, History{}.count), roster);
+}
+
 TEST(HistoryRules, OfTwoThatWorkExactlyOneGivesWayAndNeverMostUnitsToAFew) {
     for (std::uint64_t seed = 1; seed <= 300; ++seed) {
         Random random{Seed{seed}};
