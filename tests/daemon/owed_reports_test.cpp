@@ -48,6 +48,22 @@ TEST(Bystanders, AUnitThatIsNamedOwesAReport) {
         confirms("gate", {{"gate", done}, {"relay", delivered}}, {.named_units = std::vector{NodeId{1}}}));
 }
 
+TEST(Bystanders, AListOfZonesIsNotConfirmedWithoutAGateThatHadJoinedOneByItsIndex) {
+    RosterLog roster{FoundingRoster{
+        {{{.id = NodeId{1}, .kind = "gate"}, {.id = NodeId{2}, .zones = {"north"}, .kind = "gate"}}}}};
+    roster.apply(
+        3, UnitRecord{.number = 1, .amended = {{{.id = NodeId{1}, .zones = {"south"}, .kind = "relay"}}}});
+    roster.apply(
+        5, UnitRecord{.number = 2, .amended = {{{.id = NodeId{1}, .zones = {"south"}, .kind = "gate"}}}});
+    for (const LogIndex index : {2U, 4U, 6U}) {
+        CommandUpdate progress{.index = index, .receipts = {{NodeId{2}, done}}};
+        mark_bystanders(
+            {.topic = "gate", .named_units = std::vector<NodeId>{}, .listed_zones = {"north", "south"}},
+            roster, progress);
+        EXPECT_EQ(is_confirmed(progress), index < 5) << index;
+    }
+}
+
 TEST(Bystanders, GoByTheKindsAtTheCommandsIndex) {
     RosterLog roster{
         FoundingRoster{{{{.id = NodeId{1}, .kind = "gate"}, {.id = NodeId{2}, .kind = "gate"}}}}};

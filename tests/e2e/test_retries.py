@@ -3,6 +3,7 @@
 import copy
 import shutil
 import signal
+import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 from live_mesh import eventually
@@ -70,3 +71,12 @@ def test_a_waiting_request_keeps_its_command_however_many_others_settle(lone_con
         lone_console.call("POST", "/v1/log/1/done")
         assert waiting.result().status == 200
     assert lone_console.send(b"open", **options)["index"] == 1
+
+
+def test_a_key_that_was_used_for_another_topic_is_refused_at_every_console(mesh):
+    key = uuid.uuid4()
+    first = mesh.consoles[0].send("close", targets=3, topic="valve", retry_key=key, wait="delivered")
+    for console in mesh.consoles:
+        console.log(first["index"])
+        assert console.submit("close", targets=3, topic="gate", retry_key=key).refusal == (409, "key_reused")
+        assert console.send("close", targets=3, topic="valve", retry_key=key)["index"] == first["index"]

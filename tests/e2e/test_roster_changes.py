@@ -170,6 +170,21 @@ def test_names_and_zones_move_at_one_index_and_history_stays(field: Field) -> No
     assert field.change("--rename")["index"] is None
 
 
+@pytest.mark.parametrize("targets", ["zone:north", "4,5"])
+def test_start_times_that_waited_while_their_names_moved_start_no_wrong_gate(field: Field, targets: str) -> None:
+    field.truck.stop()
+    field.rows |= {4: "gate,west-gate,north", 5: "gate,east-gate,north"}
+    others = [node for node in field.mesh.nodes if node.id in field.rows and node is not field.truck]
+    field.change("--rename")
+    field.mesh.swap(others, [field.truck])
+    sent = field.truck.send("open east-gate=600 west-gate=0", targets=targets, wait="queued", expiry_s="never")
+    for node in others:
+        node.start()
+    index = eventually(lambda: field.truck.command(sent)["index"])
+    assert [node.log(1, start=index)[0]["verdict"] for node in (field.gate, field.other, field.relay)] == [
+        "overridden"] * 3
+
+
 def test_a_command_that_waited_while_its_name_moved_reaches_no_wrong_gate(field: Field) -> None:
     field.truck.stop()
     field.rows |= {4: "gate,ridge-gate,north"}

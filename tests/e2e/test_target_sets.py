@@ -49,7 +49,7 @@ def test_ten_gates_in_two_zones_confirm_without_the_relay_and_the_siren_among_th
     assert base.command(wide)["confirmed"]
     base.stop()
     cli("log", "export", "base.logbook", "--data", base.data, "--bundle", base.bundle)
-    cli("timeline", "base.logbook", "--out", "all.csv")
+    assert "may go on" in cli("timeline", "base.logbook", "--out", "all.csv", code=4).stdout  # the truck is still on
     rows = rows_of(tmp_path / "all.csv")
     assert [row["outcome"] for row in rows if row["kind"] == "command"] == ["done", "done", "failed"]
     assert "node 12 is gate-12, in east" in [row["text"] for row in rows]

@@ -120,6 +120,7 @@ void read_topic_of(Submission& submission, const QueryOptions& options, const No
         if (submission.address_fault.empty() && host.config().role == Role::console) {
             check_targets(submission, submission.topic, expected, roster, !host.config().roster.empty(),
                           host.node().consoles());
+            bind_names_in_starts(submission, roster);
         }
     } catch (const InputError& error) {
         submission.address_fault = error.what();

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <boost/crc.hpp>
+#include <utility>
 
 #include "core/base/require.h"
 #include "core/base/short_text.h"
@@ -74,6 +75,26 @@ std::string topic_of(const Submission& submission, const std::optional<std::stri
         });
     };
     return named ? read_topic(*named) : topic_in(submission.payload, is_at_a_target);
+}
+
+void bind_names_in_starts(Submission& submission, const RosterLog& roster) {
+    const Instruction instruction = read_instruction(submission.payload, submission.topic);
+    for (const NodeId unit :
+         instruction.start_s.empty() ? std::set<NodeId>{} : units_of(submission, roster)) {
+        if (!instruction.start_s.contains(plain_name(roster.directory().label_of(unit).name))) {
+            continue;
+        }
+        if (!std::exchange(submission.by_name, true)) {
+            submission.numbered_units = submission.targets;
+            std::ranges::sort(submission.numbered_units);
+        }
+        submission.keeps_roster_number = true;
+        std::erase(submission.numbered_units, unit);
+        if (std::optional<std::vector<NodeId>>& named = submission.named_units;
+            named && std::ranges::count(*named, unit) == 0) {
+            named->insert(std::ranges::lower_bound(*named, unit), unit);
+        }
+    }
 }
 
 std::string checksum_of(const std::set<NodeId>& units) {

@@ -22,4 +22,7 @@ void check_targets(const Submission& submission, std::string_view topic,
 // As `expect_targets` may give them, since a request has no room for a large zone's ids.
 [[nodiscard]] std::string checksum_of(const std::set<NodeId>& units);
 
+// A unit that has its start time by name counts as named, so the command is overridden if that name is lost.
+void bind_names_in_starts(Submission& submission, const RosterLog& roster);
+
 }  // namespace emberline

@@ -6,7 +6,29 @@
 
 namespace emberline {
 
+namespace {
+
+// A list has the members that its console knew, which may have missed a change of the roster.
+void add_late_members(const Submission& submission, const RosterLog& roster, CommandUpdate& progress) {
+    const LogIndex index = progress.index.value();
+    for (const std::string& zone : submission.listed_zones) {
+        for (const NodeId unit : roster.members(zone, index)) {
+            const auto place = std::ranges::lower_bound(progress.receipts, unit, {}, &Receipt::target);
+            if ((place == progress.receipts.end() || place->target != unit) &&
+                member_owes_report(roster.label_at(unit, index).kind, submission.topic)) {
+                progress.receipts.insert(place, {unit, ReceiptState::failed});
+                progress.reasons[unit] = "not sent: it is new to its zone";
+            }
+        }
+    }
+}
+
+}  // namespace
+
 void mark_bystanders(const Submission& submission, const RosterLog& roster, CommandUpdate& progress) {
+    if (progress.index) {
+        add_late_members(submission, roster, progress);
+    }
     if (submission.topic.empty() || (submission.zone.empty() && !submission.named_units)) {
         return;
     }

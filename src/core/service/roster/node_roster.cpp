@@ -88,7 +88,7 @@ bool NodeRoster::overrides(const Entry& entry) const {
     if (entry.index <= config_.inheritance.entries) {
         return std::ranges::binary_search(config_.former_roster.overridden, entry.index);
     }
-    if (!depends_on_roster(entry) || (entry.zone && entry.passed_by.empty())) {
+    if (!depends_on_roster(entry) || (entry.zone && !entry.by_name && entry.passed_by.empty())) {
         return false;
     }
     const auto was_in_unwatched_zone = [&](NodeId unit) {
