@@ -12,7 +12,9 @@ A command's rivals are all that were stamped since it was given, which may be th
 
 - **One walk.** A walk carries its open units, and reads each entry once. Lists of units are shared, so a quarrel over a zone holds one list.
 - **One doubt is enough.** Once a unit is in doubt, another doubtful rival can change nothing, and is not judged. That removes the factor of the queue.
+- **A zone is looked up once** for a run of its commands with no admin record between them.
 - **Slices.** A call does 2,048 reads' work at most. The node goes on with up to 16 unfinished searches between other events, and wakes the readers. Readers of many entries share one such allowance for a turn. A prompt command always has enough.
+- **A unit's wanted position** rests on up to 256 commands, each with a queue behind it. That search also goes on in later turns, and a row of the table waits 5 s for it.
 - **Doubtful answers are kept too,** with a digest of what the node lacked: its gaps, its roster and its renewed verdicts. They are void once that changes.
 - **The simulator sets no allowance,** since its turns take no time. So the stories' luck is unchanged.
 

@@ -23,6 +23,7 @@ namespace {
 constexpr std::chrono::milliseconds census_poll_gap{200};
 constexpr std::size_t rows_at_once_max = 32;  // the same thread serves the radio
 constexpr std::uint64_t reads_at_once_max = 128;
+constexpr std::chrono::seconds judging_patience{5};  // a row that takes longer says `unknown`
 constexpr std::size_t looked_back_max = 64;
 constexpr std::chrono::minutes condition_life{2};  // as a census's result
 constexpr const char* collection_start = R"({"type":"FeatureCollection","features":[)"
@@ -177,6 +178,7 @@ void UnitRoutes::begin_after_census(const ReaderPointer& reader) {
     }
     reader->units = reader->form == Form::labels ? host_.node().roster().units() : units_in(reader->filter);
     std::ranges::reverse(reader->units);
+    reader->waits_until = WallClock::now() + judging_patience;
     reader->exchange->set_bounded_as(reader->form == Form::features ? geojson_type : json_lines_type);
     host_.soon([this, reader](Node& node, Instant now) { send_part(reader, node, now); });
 }
@@ -337,6 +339,10 @@ void UnitRoutes::send_part(const ReaderPointer& reader, Node& node, Instant now)
     for (; !reader->units.empty() && rows.size() < rows_at_once_max && standing_.entries_read() < reads_end;
          reader->units.pop_back()) {
         const NodeId unit = reader->units.back();
+        if (has_status && WallClock::now() < reader->waits_until &&
+            !standing_.read_on(node, now, unit, host_.delivered())) {
+            break;
+        }
         rows.push_back(has_status ? read_row(node, now, unit, entries) : Row{unit});
         // A unit tells of trouble by an event at once, and in its report only at the next census.
         if (Row& row = rows.back();
@@ -344,6 +350,12 @@ void UnitRoutes::send_part(const ReaderPointer& reader, Node& node, Instant now)
             std::ranges::for_each(row.topics, [](TopicView& view) { view.is_outdated = true; });
             node.want_census(now, row.status.heard != false);
         }
+    }
+    if (rows.empty() && !reader->units.empty()) {
+        return stream_part(reader, "");
+    }
+    if (!rows.empty() && WallClock::now() < reader->waits_until) {
+        reader->waits_until = WallClock::now() + judging_patience;
     }
     host_.checker().check(std::move(entries), [this, reader, rows, has_status](std::vector<Entry> checked) {
         auto next = checked.begin();

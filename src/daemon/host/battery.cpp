@@ -1,39 +1,82 @@
 #include "daemon/host/battery.h"
 
 #include <fstream>
+#include <ranges>
+#include <thread>
 
 #include "core/service/census/unit_status.h"
 #include "table/text.h"
 
 namespace emberline {
+namespace {
 
-std::optional<std::uint8_t> read_battery(const std::filesystem::path& supplies) {
-    std::optional<std::uint8_t> lowest;
-    std::error_code error;
-    for (std::filesystem::directory_iterator supply{supplies, error}; supply != end(supply);
-         supply.increment(error)) {
-        const auto attribute = [&](const std::string& name) {
-            std::string word;
-            std::ifstream{supply->path() / name} >> word;
-            return word;
-        };
-        // The scope of a mouse's battery is "Device". A gauge may give a little over 100.
-        const bool is_own = (attribute("type") == "Battery" || attribute("type") == "UPS") &&
-                            attribute("scope") != "Device" && attribute("present") != "0";
-        std::optional<std::uint64_t> level = parse_number<std::uint64_t>(attribute("capacity"));
-        for (const std::string measure : {"energy", "charge"}) {  // not every gauge gives a percentage
-            const auto left = parse_number<std::uint32_t>(attribute(measure + "_now"));
-            const auto full = parse_number<std::uint32_t>(attribute(measure + "_full"));
-            if (!level && left && full.value_or(0) > 0) {
-                level = std::uint64_t{battery_percent_max} * *left / full.value();
+namespace fs = std::filesystem;
+
+constexpr std::chrono::seconds reading_gap{30};  // a gauge may sit on a slow bus
+
+std::string attribute(const fs::path& supply, const std::string& name) {
+    std::string word;
+    std::ifstream{supply / name} >> word;
+    return word;
+}
+
+// The scope of a mouse's battery is "Device", and asking for its level wakes the mouse.
+bool is_own(const fs::path& supply) {
+    const std::string type = attribute(supply, "type");
+    return (type == "Battery" || type == "UPS") && attribute(supply, "scope") != "Device" &&
+           attribute(supply, "present") != "0";
+}
+
+// Not every gauge gives a percentage, and one may give a little over 100, or under 0.
+std::optional<std::int64_t> level_of(const fs::path& supply) {
+    const auto number = [&](const std::string& name) {
+        return parse_number<std::int32_t>(attribute(supply, name));
+    };
+    if (const auto percent = number("capacity")) {
+        return *percent;
+    }
+    for (const std::string measure : {"energy", "charge"}) {
+        const auto left = number(measure + "_now");
+        for (const char* const full_name : {"_full", "_full_design"}) {
+            if (const std::int32_t full = left ? number(measure + full_name).value_or(0) : 0; full > 0) {
+                return std::int64_t{battery_percent_max} * left.value() / full;
             }
         }
-        if (is_own && level) {
-            lowest = static_cast<std::uint8_t>(
-                std::min<std::uint64_t>(lowest.value_or(battery_percent_max), *level));
+    }
+    return attribute(supply, "capacity_level") == "Critical" ? std::optional<std::int64_t>{0} : std::nullopt;
+}
+
+}  // namespace
+
+BatteryLevels read_batteries(const fs::path& supplies, const BatteryLevels& before) {
+    BatteryLevels levels;
+    std::error_code error;
+    for (fs::directory_iterator supply{supplies, error}; supply != end(supply); supply.increment(error)) {
+        const fs::path& path = supply->path();
+        if (!is_own(path)) {
+            continue;
+        }
+        if (const std::optional<std::int64_t> level = level_of(path)) {
+            levels[path] =
+                static_cast<std::uint8_t>(std::clamp<std::int64_t>(*level, 0, battery_percent_max));
+        } else if (before.contains(path) && attribute(path, "capacity_level").empty()) {
+            levels[path] = before.at(path);
         }
     }
-    return lowest;
+    return levels;
+}
+
+std::optional<std::uint8_t> BatteryGauge::level() {
+    if (reading_.valid() && reading_.wait_for(std::chrono::seconds{}) == std::future_status::ready) {
+        levels_ = reading_.get();
+    }
+    if (!reading_.valid() && !supplies_.empty() && WallClock::now() >= due_) {
+        due_ = WallClock::now() + reading_gap;
+        std::packaged_task<BatteryLevels()> task{std::bind_front(read_batteries, supplies_, levels_)};
+        reading_ = task.get_future();
+        std::thread{std::move(task)}.detach();  // or one that hangs would keep the node from stopping
+    }
+    return levels_.empty() ? std::nullopt : std::optional{std::ranges::min(levels_ | std::views::values)};
 }
 
 }  // namespace emberline

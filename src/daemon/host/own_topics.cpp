@@ -2,12 +2,12 @@
 
 #include <fmt/format.h>
 
+#include <boost/asio/post.hpp>
 #include <ranges>
 
 #include "core/base/require.h"
 #include "core/base/short_text.h"
 #include "core/service/command/topics.h"
-#include "daemon/host/battery.h"
 #include "daemon/host/unit_condition.h"
 #include "daemon/words/instruction.h"
 #include "daemon/words/position.h"
@@ -24,8 +24,7 @@ constexpr WallDuration attendance = 15s;
 // A program may post its state just after its report, and a service may be restarting.
 constexpr WallDuration astray_patience = 3s;
 constexpr WallDuration unready_patience = 45s;
-constexpr WallDuration battery_gap = 30s;  // a gauge may sit on a slow bus
-constexpr WallDuration event_gap = 30s;    // a sensor that flaps must not fill the air
+constexpr WallDuration event_gap = 30s;  // a sensor that flaps must not fill the air
 
 std::string fitting(std::string text, std::string otherwise) {
     return short_text_fault(text) ? std::move(otherwise) : std::move(text);
@@ -44,7 +43,7 @@ OwnTopics::OwnTopics(NodeHost& host, std::filesystem::path supplies)
                  look(node, now);
              }),
       standing_(looked_back_max, host.pace()),
-      supplies_(std::move(supplies)) {
+      gauge_(std::move(supplies)) {
     for (BitReader in{host.node().saved_positions()}; in.ok() && in.bits_left() >= CHAR_BIT;) {
         Slot& saved = slots_[read_short_text(in)];
         saved.move = read_short_text(in);
@@ -141,7 +140,7 @@ void OwnTopics::note_move(const std::string& topic, const std::string& move) {
 
 void OwnTopics::set_battery(std::optional<std::uint8_t> percent) {
     state_.battery_percent = percent;
-    battery_due_ = percent ? std::nullopt : std::optional{WallTime{}};
+    is_battery_posted_ = percent.has_value();
     tell_position();
 }
 
@@ -235,18 +234,34 @@ std::map<std::string, LogIndex> OwnTopics::wanted_commands(Node& node, Instant n
     if (std::ranges::any_of(served, [&](const std::string& topic) {
             return !topic.empty() && topic != message_topic && !found.wanted.contains(topic);
         })) {
-        standing_.look_further_back(node, now, self);
+        if (!standing_.look_further_back(node, now, self)) {
+            look_soon();
+        }
     }
     found.wanted.merge(found.waiting);
     return std::move(found.wanted);
 }
 
+// By way of the loop, so that frames and requests come between.
+void OwnTopics::look_soon() {
+    if (!std::exchange(will_look_, true)) {
+        boost::asio::post(host_.loop(), [this] {
+            host_.soon([this](Node& node, Instant now) {
+                will_look_ = false;
+                look(node, now);
+            });
+        });
+    }
+}
+
 void OwnTopics::look(Node& node, Instant now) {
-    if (battery_due_ && WallClock::now() >= *battery_due_) {
-        battery_due_ = WallClock::now() + battery_gap;
-        state_.battery_percent = read_battery(supplies_);
+    if (!is_battery_posted_) {
+        state_.battery_percent = gauge_.level();
     }
     const NodeId self = host_.config().id;
+    if (node.is_caught_up() && !standing_.read_on(node, now, self, host_.delivered())) {
+        return look_soon();  // what it has said stands meanwhile
+    }
     std::map<std::string, LogIndex> topics;
     if (node.is_caught_up()) {
         topics = wanted_commands(node, now);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "daemon/host/battery.h"
 #include "daemon/host/chore_timer.h"
 #include "daemon/host/standing_commands.h"
 
@@ -62,6 +63,7 @@ private:
     [[nodiscard]] std::string kind() const;
     void tell_position();
     void gather_positions();
+    void look_soon();
     void look(Node& node, Instant now);
     [[nodiscard]] std::optional<bool> readiness(const std::string& topic, bool has_command) const;
     [[nodiscard]] std::map<std::string, LogIndex> wanted_commands(Node& node, Instant now);
@@ -76,8 +78,9 @@ private:
     std::function<bool()> has_follower_ = [] { return false; };
     std::map<std::string, Slot> slots_;  // "" is for programs that name no topic
     UnitState state_;
-    std::filesystem::path supplies_;
-    std::optional<WallTime> battery_due_ = WallTime{};  // nothing while a program's word stands
+    BatteryGauge gauge_;
+    bool is_battery_posted_ = false;  // a program's word stands
+    bool will_look_ = false;
     std::size_t astray_ = 0;
     std::map<LogIndex, Wanted> wanted_;
     std::map<std::string, Trouble> troubles_;

@@ -10,7 +10,7 @@
 namespace emberline {
 namespace {
 
-constexpr std::size_t search_steps_max = 64;
+constexpr std::size_t search_steps_max = 8;
 constexpr std::size_t forged_remembered_max = 4096;
 
 bool is_void(const Entry& entry) {
@@ -36,44 +36,55 @@ void StandingCommands::Stretch::follow(Stretch earlier) {
     has_gap = earlier.has_gap;
 }
 
-std::optional<StandingCommands::Stretch> StandingCommands::search(Node& node, Instant now, NodeId unit,
-                                                                  IndexRange range) {
-    EntrySearch search{{.unit = unit}, range.first, range.last, entries_max_};
-    EntrySearch::Progress progress = EntrySearch::Progress::unfinished;
-    for (std::size_t step = 0; step < search_steps_max && progress == EntrySearch::Progress::unfinished;
-         ++step) {
+std::unique_ptr<StandingCommands::Reading> StandingCommands::begin_reading(Node& node, NodeId unit,
+                                                                           IndexRange range) const {
+    return std::make_unique<Reading>(Reading{{{.unit = unit}, range.first, range.last, entries_max_},
+                                             {range.last, node.hash_at(range.last).value_or(0)}});
+}
+
+EntrySearch::Progress StandingCommands::advance(Node& node, Instant now, Reading& under_way) {
+    using Progress = EntrySearch::Progress;
+    EntrySearch& search = under_way.search;
+    Progress progress = Progress::unfinished;
+    for (std::size_t step = 0; step < search_steps_max && progress == Progress::unfinished; ++step) {
         progress = node.advance(search);
     }
-    entries_read_ += search.found().size();
-    if (progress != EntrySearch::Progress::finished) {
-        return std::nullopt;
+    if (progress != Progress::finished) {
+        return progress;
     }
-    const bool stops_short = search.found().size() == entries_max_;
-    Stretch found{.unread_through = stops_short ? search.found().back() - 1 : 0, .has_gap = stops_short};
-    for (const LogIndex index : search.found()) {
-        service::Reading reading =
-            node.read(now, index, {.filter = search.filter(), .proves_all = false, .may_wait = false});
+    const NodeId unit = search.filter().unit.value();
+    Stretch& found = under_way.read;
+    found.has_gap = search.found().size() == entries_max_;
+    found.unread_through = found.has_gap ? search.found().back() - 1 : 0;
+    for (; under_way.taken < search.found().size(); ++under_way.taken) {
+        const LogIndex index = search.found()[under_way.taken];
+        service::Reading reading = node.read(now, index,
+                                             {.filter = search.filter(),
+                                              .proves_all = false,
+                                              .may_wait = false,
+                                              .effort = service::Effort::of_batch});
+        ++entries_read_;
+        if (const auto* const wait = std::get_if<service::NotYet>(&reading)) {
+            return *wait == service::NotYet::judging ? Progress::unfinished : Progress::damaged;
+        }
         if (std::holds_alternative<service::Filtered>(reading)) {  // it cannot tell the unit's zones then
             found.has_gap = true;
             found.unread_through = 0;
             break;
         }
-        std::optional<Entry> entry = service::unchecked_entry(std::move(reading));
-        if (!entry) {
-            return std::nullopt;
-        }
+        Entry& entry = std::get<service::Delivery>(reading).entry;
         const UnitLabel label = node.roster().label_at(unit, index);
-        const std::string topic = topic_at(*entry, label.kind);
-        Directive command = directive_of(*entry, node.freshness(now, *entry), unit, label.name,
+        const std::string topic = topic_at(entry, label.kind);
+        Directive command = directive_of(entry, node.freshness(now, entry), unit, label.name,
                                          std::chrono::duration<double>{pace_.real(stamp_tick)}.count());
-        entry->topic = topic;
+        entry.topic = topic;
         const bool counts = !command.is_superseded ||
                             (command.kind != Directive::Kind::unsafe &&
-                             may_outlast_its_rivals(node, std::bind_front(&Node::read, &node, now), *entry));
-        if (counts && !is_void(*entry) && !forged_.contains(entry->hash) && sets_something(topic) &&
-            owes_report(*entry, unit, label.kind)) {
+                             may_outlast_its_rivals(node, std::bind_front(&Node::read, &node, now), entry));
+        if (counts && !is_void(entry) && !forged_.contains(entry.hash) && sets_something(topic) &&
+            owes_report(entry, unit, label.kind)) {
             // A console keeps a copy for each of a zone's members.
-            command.given = std::move(*entry);
+            command.given = std::move(entry);
             command.given.proof = {};
             command.given.wording.reset();
             command.given.targets = std::vector{unit};
@@ -82,37 +93,44 @@ std::optional<StandingCommands::Stretch> StandingCommands::search(Node& node, In
         }
     }
     std::ranges::for_each(found.topics | std::views::values, std::ranges::reverse);
-    return found;
+    return Progress::finished;
 }
 
-StandingCommands::Stretch& StandingCommands::read_on(Node& node, Instant now, NodeId unit,
-                                                     LogIndex delivered) {
+bool StandingCommands::read_on(Node& node, Instant now, NodeId unit, LogIndex delivered) {
     Memory& memory = memories_[unit];
     const LogIndex incident = node.incident_began_at();
-    if (memory.through.index == 0 || memory.incident != incident ||
-        node.hash_at(memory.through.index) != memory.through.hash) {
+    const LogPosition last = memory.newer ? memory.newer->last : memory.through;
+    if (last.index == 0 || memory.incident != incident || node.hash_at(last.index) != last.hash) {
         memory = {.incident = incident, .read = {.has_gap = node.first_index() > incident + 1}};
     }
-    const LogIndex first = std::max({memory.through.index + 1, incident + 1, node.first_index()});
-    if (first > delivered) {
-        return memory.read;
+    for (LogIndex first = 0;
+         (first = std::max({memory.through.index + 1, incident + 1, node.first_index()})) <= delivered;) {
+        if (!memory.newer) {
+            memory.newer = begin_reading(node, unit, {first, delivered});
+        }
+        const EntrySearch::Progress progress = advance(node, now, *memory.newer);
+        if (progress == EntrySearch::Progress::damaged) {
+            memory = {.read = {.has_gap = true}};
+        }
+        if (progress != EntrySearch::Progress::finished) {
+            return progress == EntrySearch::Progress::damaged;
+        }
+        const std::unique_ptr<Reading> newer = std::move(memory.newer);
+        if (!newer->read.has_gap) {
+            newer->read.follow(std::move(memory.read));
+        }
+        memory.through = newer->last;
+        memory.read = std::move(newer->read);
     }
-    std::optional<Stretch> newer = search(node, now, unit, {first, delivered});
-    if (!newer) {
-        memory = {.read = {.has_gap = true}};
-        return memory.read;
-    }
-    if (!newer->has_gap) {
-        newer->follow(std::move(memory.read));
-    }
-    memory.through = {delivered, node.hash_at(delivered).value_or(0)};
-    memory.read = std::move(*newer);
-    return memory.read;
+    return true;
 }
 
 StandingCommands::Found StandingCommands::find(Node& node, Instant now, NodeId unit, LogIndex delivered,
                                                const Appraiser& appraise) {
-    Stretch& read = read_on(node, now, unit, delivered);
+    if (!read_on(node, now, unit, delivered)) {
+        return {.has_gap = true};
+    }
+    Stretch& read = memories_[unit].read;
     Found found{.has_gap = read.has_gap};
     for (auto& [topic, commands] : read.topics) {
         // Where each just follows the last, what became of them makes no difference.
@@ -140,16 +158,24 @@ StandingCommands::Found StandingCommands::find(Node& node, Instant now, NodeId u
     return found;
 }
 
-void StandingCommands::look_further_back(Node& node, Instant now, NodeId unit) {
+bool StandingCommands::look_further_back(Node& node, Instant now, NodeId unit) {
     Memory& memory = memories_[unit];
     const LogIndex first = std::max(memory.incident + 1, node.first_index());
     if (memory.read.unread_through < first) {
-        return;
+        return true;
     }
-    if (std::optional<Stretch> earlier = search(node, now, unit, {first, memory.read.unread_through})) {
-        earlier->has_gap |= first > memory.incident + 1;
-        memory.read.follow(std::move(*earlier));
+    if (!memory.earlier || memory.earlier->last.index != memory.read.unread_through) {
+        memory.earlier = begin_reading(node, unit, {first, memory.read.unread_through});
     }
+    const EntrySearch::Progress progress = advance(node, now, *memory.earlier);
+    if (progress == EntrySearch::Progress::finished) {
+        memory.earlier->read.has_gap |= first > memory.incident + 1;
+        memory.read.follow(std::move(memory.earlier->read));
+    }
+    if (progress != EntrySearch::Progress::unfinished) {
+        memory.earlier.reset();
+    }
+    return !memory.earlier;
 }
 
 bool StandingCommands::stands(NodeId unit, const Entry& checked) {
@@ -161,6 +187,7 @@ bool StandingCommands::stands(NodeId unit, const Entry& checked) {
     }
     forged_.insert(checked.hash);
     memories_[unit].through = {};
+    memories_[unit].newer.reset();
     return false;
 }
 

@@ -22,10 +22,12 @@ public:
     // The thread that it runs on serves the radio, so it reads no more than that at once.
     StandingCommands(std::size_t entries_max, Pace pace) : entries_max_(entries_max), pace_(pace) {}
 
+    // False if that takes more turns, as for commands with many rivals. Until then, find() gives only a gap.
+    [[nodiscard]] bool read_on(Node& node, Instant now, NodeId unit, LogIndex delivered);
     [[nodiscard]] Found find(Node& node, Instant now, NodeId unit, LogIndex delivered,
                              const Appraiser& appraise);
-    // Reads on into the gap, if the log has what lies there.
-    void look_further_back(Node& node, Instant now, NodeId unit);
+    // Reads on into the gap, if the log has what lies there. False if it has stopped for the next turn.
+    bool look_further_back(Node& node, Instant now, NodeId unit);
     // Takes what find() gave, with its proof checked. False if nobody acts on it, so find() will pass it
     // over.
     [[nodiscard]] bool stands(NodeId unit, const Entry& checked);
@@ -40,15 +42,22 @@ private:
 
         void follow(Stretch earlier);
     };
+    struct Reading {
+        EntrySearch search;
+        LogPosition last;
+        std::size_t taken = 0;  // of those that it has found
+        Stretch read;
+    };
     struct Memory {
         LogIndex incident = 0;
         LogPosition through;
         Stretch read;
+        std::unique_ptr<Reading> newer;  // these two go on in the next call
+        std::unique_ptr<Reading> earlier;
     };
 
-    // Nothing if the log cannot be read.
-    [[nodiscard]] std::optional<Stretch> search(Node& node, Instant now, NodeId unit, IndexRange range);
-    [[nodiscard]] Stretch& read_on(Node& node, Instant now, NodeId unit, LogIndex delivered);
+    [[nodiscard]] std::unique_ptr<Reading> begin_reading(Node& node, NodeId unit, IndexRange range) const;
+    [[nodiscard]] EntrySearch::Progress advance(Node& node, Instant now, Reading& reading);
 
     std::size_t entries_max_;
     Pace pace_;

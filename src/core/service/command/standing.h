@@ -45,6 +45,10 @@ public:
     [[nodiscard]] virtual std::optional<Stamp> stamp_bound(LogIndex index) const = 0;
     // Nothing if this node does not know that unit's zones then.
     [[nodiscard]] virtual std::optional<bool> reaches(const Entry& entry, NodeId unit) const = 0;
+    // Both are to a zone, and reach the same units. False is always right.
+    [[nodiscard]] virtual bool reach_alike(const Entry& /*earlier*/, const Entry& /*later*/) const {
+        return false;
+    }
     // The members of its zone that this node knows of, rising.
     [[nodiscard]] virtual std::vector<NodeId> members(const Entry& entry) const = 0;
     [[nodiscard]] virtual bool knows_all_members(const Entry& entry) const = 0;

@@ -10,6 +10,7 @@ namespace emberline {
 namespace {
 
 constexpr std::size_t lookups_per_read = 16;
+constexpr std::size_t comparisons_per_read = 256;
 
 bool are_tries_of_one(const Entry& entry, const Entry& other) {
     const std::optional<TryTag> tag = try_tag_of(entry);
@@ -141,25 +142,38 @@ void StandingSearch::meet(const Entry& entry, LogIndex index, const UnitList& un
     }
 }
 
+StandingSearch::Reach StandingSearch::reach_of(const Entry& rival, const UnitList& units) {
+    if (!rival.zone) {
+        work_ += units.size() / comparisons_per_read;
+        return {is_incident(rival) ? units : units & listed_in(rival)};
+    }
+    LastOfZone& last = zones_[rival.zone->name];
+    if (last.rival.index > rival.index && (units - last.asked).empty() &&
+        past_.reach_alike(rival, last.rival)) {
+        work_ += units.size() / comparisons_per_read;
+        return {units & last.reach.members, units & last.reach.unknown};
+    }
+    std::vector<NodeId> members;
+    std::vector<NodeId> unknown;
+    for (const NodeId unit : units.ids()) {
+        if (const std::optional<bool> reaches = past_.reaches(rival, unit); reaches != false) {
+            (reaches.has_value() ? members : unknown).push_back(unit);
+        }
+    }
+    work_ += units.size() / lookups_per_read;
+    if (!unknown.empty() && !result_.basis) {
+        result_.basis = past_.knowledge();  // this is used again
+    }
+    last = {rival, units, {units.part(std::move(members)), units.part(std::move(unknown))}};
+    return last.reach;
+}
+
 bool StandingSearch::meet_rival(const Entry& rival, const UnitList& units) {
     if (seeks_any_rival_) {
         walks_.back().doubted = units;
         return true;
     }
-    UnitList reached = is_incident(rival) ? units : rival.zone ? UnitList{} : units & listed_in(rival);
-    UnitList in_doubt;
-    if (rival.zone) {
-        std::vector<NodeId> members;
-        std::vector<NodeId> unknown;
-        for (const NodeId unit : units.ids()) {
-            if (const std::optional<bool> reaches = past_.reaches(rival, unit); reaches != false) {
-                (reaches.has_value() ? members : unknown).push_back(unit);
-            }
-        }
-        reached = units.part(std::move(members));
-        in_doubt = units.part(std::move(unknown));
-    }
-    work_ += units.size() / lookups_per_read;
+    auto [reached, in_doubt] = reach_of(rival, units);
     if (rival.verdict != Verdict::applies) {
         in_doubt = in_doubt | std::exchange(reached, {});
     }

@@ -49,6 +49,17 @@ private:
         UnitFates fates;
     };
 
+    struct Reach {
+        UnitList members;
+        UnitList unknown;
+    };
+    struct LastOfZone {
+        Entry rival;
+        UnitList asked;
+        Reach reach;
+    };
+
+    [[nodiscard]] Reach reach_of(const Entry& rival, const UnitList& units);
     [[nodiscard]] const Entry* walker();
     // The next entry under the key of any open unit, and those units.
     [[nodiscard]] std::pair<LogIndex, UnitList> next_stop(const Entry& entry);
@@ -69,6 +80,7 @@ private:
     std::optional<Entry> walker_;           // of the last walk, unless that is the first
     std::map<NodeId, LogIndex> own_stops_;  // likewise of the last walk: the next under each unit's own key
     std::map<LogIndex, UnitFates> rivals_;
+    std::map<std::string, LastOfZone> zones_;
     std::size_t work_ = 0;
     Result result_;
 };

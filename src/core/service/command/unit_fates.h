@@ -22,19 +22,19 @@ public:
     [[nodiscard]] bool empty() const { return !ids_; }
 
     [[nodiscard]] UnitList operator&(const UnitList& other) const {
-        return empty() || other.empty() ? UnitList{}
-               : ids_ == other.ids_     ? *this
-                                        : combined(other, std::ranges::set_intersection);
+        return empty() || ids_ == other.ids_ ? *this : combined(other, std::ranges::set_intersection);
     }
     [[nodiscard]] UnitList operator|(const UnitList& other) const {
-        return empty()                               ? other
-               : other.empty() || ids_ == other.ids_ ? *this
-                                                     : combined(other, std::ranges::set_union);
+        if (empty() || ids_ == other.ids_) {
+            return other;
+        }
+        return other.empty() ? *this : combined(other, std::ranges::set_union);
     }
     [[nodiscard]] UnitList operator-(const UnitList& other) const {
-        return empty() || ids_ == other.ids_ ? UnitList{}
-               : other.empty()               ? *this
-                                             : combined(other, std::ranges::set_difference);
+        if (ids_ == other.ids_) {
+            return {};
+        }
+        return other.empty() ? *this : combined(other, std::ranges::set_difference);
     }
     // Those of its ids.
     [[nodiscard]] UnitList part(std::vector<NodeId> rising) const {

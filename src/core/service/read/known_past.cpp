@@ -46,6 +46,16 @@ std::optional<bool> KnownPast::reaches(const Entry& entry, NodeId unit) const {
     return roster_.is_target(entry, unit);
 }
 
+// Only an admin record changes the roster.
+bool KnownPast::reach_alike(const Entry& earlier, const Entry& later) const {
+    const ZoneAddress& zone = earlier.zone.value();
+    const LogIndex first =
+        std::min(indexes_of_membership(earlier).back(), indexes_of_membership(later).back());
+    return zone.name == later.zone.value().name && zone.except == later.zone.value().except &&
+           earlier.topic == later.topic && !roster_.was_carried_zones() &&
+           first > config_.inheritance.entries && last_before(later.index, key_of_admin_records) < first;
+}
+
 std::vector<NodeId> KnownPast::members(const Entry& entry) const {
     std::vector<NodeId> units = roster_.history().members(entry);
     std::erase_if(units, [&](NodeId unit) { return unit == config_.id || reaches(entry, unit) != true; });

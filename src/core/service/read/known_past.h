@@ -16,6 +16,7 @@ public:
     [[nodiscard]] std::optional<Entry> read(LogIndex index) const override;
     [[nodiscard]] std::optional<Stamp> stamp_bound(LogIndex index) const override;
     [[nodiscard]] std::optional<bool> reaches(const Entry& entry, NodeId unit) const override;
+    [[nodiscard]] bool reach_alike(const Entry& earlier, const Entry& later) const override;
     [[nodiscard]] std::vector<NodeId> members(const Entry& entry) const override;
     [[nodiscard]] bool knows_all_members(const Entry& entry) const override;
     [[nodiscard]] bool begins_incident(const Entry& entry) const override;

@@ -21,6 +21,7 @@ public:
     void enter_history();
 
     [[nodiscard]] const RosterLog& history() const { return chain_.roster(); }
+    [[nodiscard]] bool was_carried_zones() const { return carried_.has_value(); }
     [[nodiscard]] AdminChain& chain() { return chain_; }
     [[nodiscard]] const AdminChain& chain() const { return chain_; }
     [[nodiscard]] AdminWatch& watch() { return watch_; }

@@ -57,6 +57,9 @@ public:
         return entry.zone && only_of.value_or(unit) != unit ? std::nullopt
                                                             : std::optional{is_target(entry, unit)};
     }
+    bool reach_alike(const Entry& earlier, const Entry& later) const override {
+        return (earlier.index >= 40) == (later.index >= 40);
+    }
     std::vector<NodeId> members(const Entry& entry) const override {
         std::vector<NodeId> found;
         for (std::size_t unit = 1; unit <= units; ++unit) {
@@ -409,6 +412,25 @@ std::vector<NodeId> judge_in_turns(Standings& standings, Entry& entry, const std
     }
 }
 
+void expect_plain_verdicts(const ListedPast& past, const Entry& entry, const std::vector<NodeId>& unsure) {
+    std::vector<NodeId> at;
+    std::vector<NodeId> unknown;
+    std::set<LogIndex> by;
+    PlainRule rule{past};
+    for (const NodeId unit : entry.zone ? past.members(entry) : entry.targets) {
+        const auto fate = entry.span && may_apply(entry) ? rule.fate_of(entry, unit) : PlainRule::Fate{};
+        if (fate.superseded_by > 0) {
+            at.push_back(unit);
+            by.insert(fate.superseded_by);
+        } else if (!fate.is_sure) {
+            unknown.push_back(unit);
+        }
+    }
+    ASSERT_EQ(entry.superseded_at, at);
+    ASSERT_THAT(entry.superseded_by, testing::ElementsAreArray(by));
+    ASSERT_EQ(unsure, unknown);
+}
+
 TEST(SupersessionModel, ShortTurnsAndKeptAnswersGiveThePlainRulesVerdictsWhileTheNodeLearns) {
     std::size_t turns = 0;
     std::size_t doubts = 0;
@@ -433,23 +455,9 @@ TEST(SupersessionModel, ShortTurnsAndKeptAnswersGiveThePlainRulesVerdictsWhileTh
         for (int reads = 0; reads < 100; ++reads) {
             Entry entry = past.log.at(past.skipped + random.below(past.log.size() - past.skipped));
             const std::vector<NodeId> unsure = judge_in_turns(standings, entry, learn);
-            std::vector<NodeId> at;
-            std::vector<NodeId> unknown;
-            PlainRule rule{past};
-            for (const NodeId unit : entry.zone ? past.members(entry) : entry.targets) {
-                const auto fate =
-                    entry.span && may_apply(entry) ? rule.fate_of(entry, unit) : PlainRule::Fate{};
-                if (fate.superseded_by > 0) {
-                    at.push_back(unit);
-                    ASSERT_THAT(entry.superseded_by, testing::Contains(fate.superseded_by))
-                        << "seed " << seed;
-                } else if (!fate.is_sure) {
-                    unknown.push_back(unit);
-                }
-            }
-            ASSERT_EQ(entry.superseded_at, at) << "seed " << seed << ", entry " << entry.index;
-            ASSERT_EQ(unsure, unknown) << "seed " << seed << ", entry " << entry.index;
-            doubts += unknown.size();
+            SCOPED_TRACE(testing::Message() << "seed " << seed << ", entry " << entry.index);
+            ASSERT_NO_FATAL_FAILURE(expect_plain_verdicts(past, entry, unsure));
+            doubts += unsure.size();
         }
     }
     EXPECT_GT(turns, 10'000U);
@@ -474,7 +482,6 @@ TEST_F(Supersession, ARelayJudgesALateListInShortTurnsWithOneReadForEachRivalAnd
     std::size_t reads = 0;
     const auto count = [&] {
         EXPECT_LE(past.reads, work_max);
-        EXPECT_LE(std::exchange(past.lookups, 0), 20 * work_max);
         reads += std::exchange(past.reads, 0);
         Entry prompt = given(30'000, 30'000, 30'000, {.index = rivals + 2});
         EXPECT_TRUE(paced.judge(prompt, true));
@@ -483,6 +490,7 @@ TEST_F(Supersession, ARelayJudgesALateListInShortTurnsWithOneReadForEachRivalAnd
     EXPECT_THAT(judge_in_turns(paced, late, count), testing::ElementsAreArray(late.targets));
     count();
     EXPECT_LT(reads, rivals + 2 * queue);
+    EXPECT_LT(past.lookups, 10 * late.targets.size());
     EXPECT_TRUE(paced.judge(late));
     EXPECT_EQ(past.reads, 0U);
 }
