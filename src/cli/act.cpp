@@ -108,6 +108,7 @@ void await_command(const NodeTarget& node, const act::Topic& topic, const std::s
         throw InputError("--sense gives a position, and with --once there is none");
     }
     const std::filesystem::path path = state_folder(options);
+    options.node.require_as_lasting(path, "what this has done, and it would do that again");
     act::StateFolder folder{path, topic.name};
     const std::string name = (std::filesystem::weakly_canonical(path) / topic.name).string();
     const act::ProgramRunner runner{options.program, name};

@@ -156,6 +156,7 @@ bool attempt(const std::function<void()>& work, std::string& trouble) {
     }
     std::signal(SIGPIPE, SIG_IGN);
     const Broker broker = broker_of(options);
+    options.node.require_as_lasting(absolute(options.cursor).parent_path(), "the bridge's cursor");
     BridgeDisk disk{absolute(options.cursor).parent_path(),
                     [&](std::string_view words) { output.note(printable(words)); }};
     CursorFile file{options.cursor, disk};

@@ -102,6 +102,7 @@ def test_an_unplugged_modem_expires_no_entry(trio, channel):
     modems[2].unplug()
     eventually(lambda: "The radio does not answer" in relay.status()["summary"])
     assert not relay.log(1, start=index)[0]["expired"]
+    eventually(lambda: any("The radio does not answer" in alarm for alarm in relay.status()["alarms"]))
 
 
 def test_a_node_whose_modem_echoes_has_heard_nobody(trio, channel):
@@ -159,7 +160,7 @@ def test_a_data_folder_that_a_power_cut_would_erase_is_refused(trio, emberline, 
     assert (node.bundle / "founder-entry").exists()
 
 
-@pytest.mark.parametrize("folder", ["bundle", "register"])
+@pytest.mark.parametrize("folder", ["bundle", "register", "act", "cursor"])
 def test_each_folder_whose_writes_must_last_is_checked(trio, emberline, tmp_path, folder):
     node = trio.nodes[0]
     source, arguments = {
@@ -167,6 +168,8 @@ def test_each_folder_whose_writes_must_last_is_checked(trio, emberline, tmp_path
                                  "--listen", "nowhere:nothing"]),
         "register": (node.bundle.parent, ["provision", trio.folder / "nodes.csv", "--replace", str(node.id),
                                           "--out", "data"]),
+        "act": (node.bundle, ["act", "gate", "--data", ".", "--state", "data/new", "--", "true"]),
+        "cursor": (node.bundle, ["bridge", "127.0.0.1:1", "--data", ".", "--cursor", "data/cursor.json"]),
     }[folder]
     (tmp_path / "card").mkdir()
     script = f'mkdir data layers && mount -t tmpfs tmpfs layers && {OVERLAY} && cp -a "$0"/. data && exec "$@"'

@@ -16,6 +16,13 @@ def as_reader(node):
     return {"Authorization": "Bearer " + (node.bundle / "read-token").read_text().strip()}
 
 
+def test_the_read_token_attends_no_topic(lone_console):
+    for topic in "abcdefgh":
+        answer = lone_console.call("GET", "/v1/inbox", headers=as_reader(lone_console), serves=topic, stale="true")
+        assert answer.status == 200
+    assert lone_console.call("GET", "/v1/inbox", serves="gate", stale="true").status == 200
+
+
 @pytest.mark.parametrize("has_full_token", [False, True])
 def test_an_actuator_takes_the_place_of_a_follower(lone_console, has_full_token):
     headers = None if has_full_token else as_reader(lone_console)

@@ -10,6 +10,7 @@
 #include "bundle/private_files.h"
 #include "daemon/client/address_file.h"
 #include "daemon/http/exchange.h"
+#include "store/lasting.h"
 #include "table/csv_reader.h"
 
 namespace emberline {
@@ -69,6 +70,15 @@ void NodeTarget::add_options_for_stopped_too(Command& command) {
     command.option("--bundle", bundle_, "If the node is stopped: its bundle, along with --data")
         .excludes(cluster)
         .excludes(url);
+}
+
+void NodeTarget::require_as_lasting(const std::filesystem::path& folder, std::string_view loss) const {
+    std::error_code unseen;
+    const bool is_simulated =
+        cluster_ || (is_by_data() && std::filesystem::exists(data_, unseen) && is_kept_in_memory(data_));
+    if (!is_simulated) {
+        require_lasting(folder, loss);
+    }
 }
 
 NodeAddress NodeTarget::address() const {

@@ -52,6 +52,8 @@ public:
     [[nodiscard]] const std::filesystem::path& data() const { return data_; }
     [[nodiscard]] bool is_by_data() const { return !cluster_ && !url_; }
     [[nodiscard]] const std::optional<std::filesystem::path>& bundle() const { return bundle_; }
+    // Of a folder that a client keeps for this node. A simulated node may be in memory, and then so may that.
+    void require_as_lasting(const std::filesystem::path& folder, std::string_view loss) const;
 
 private:
     // Gives the two options that lead to a node without its data folder.

@@ -116,7 +116,7 @@ LogRoutes::LogRoutes(NodeHost& host, const Logbook& logbook, OwnTopics& own)
     own_.set_follower_test([this] {
         return std::ranges::any_of(readers_, [](const ReaderPointer& reader) {
             return reader->inbox && reader->serves.empty() && reader->follows &&
-                   !reader->exchange->may_have_left();
+                   reader->exchange->claim != Claim::read_token && !reader->exchange->may_have_left();
         });
     });
 }
@@ -135,7 +135,9 @@ void LogRoutes::read_inbox(const HttpRequest& request, const ExchangePointer& ex
     const QueryOptions options{request, {"after", "follow", "stale", "serves", "superseded"}};
     const std::optional<std::string> served = options.text("serves");
     const std::string topic = served ? read_topic(*served) : "";
-    own_.attend(topic);
+    if (exchange->claim != Claim::read_token) {
+        own_.attend(topic);
+    }
     begin({.exchange = exchange,
            .inbox = InboxPlace{options.text("after").value_or("")},
            .serves = topic,
