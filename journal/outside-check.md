@@ -215,7 +215,7 @@ About 25 scenes on nine nodes gave no wrong move and no false success. One found
 
 ### The repeat, on the frozen build
 
-[The page](../docs/maintainers/audit.md#results) has the runs. The five upgrades held again. From a fresh clone, `scripts/demo` passed with a cost of 0.507, and the unpacked Debian packages ran their own copy of the walk-through. Two runs broke a rule, and neither was run again.
+[The table below](#the-runs-of-400) has the runs. The five upgrades held again. From a fresh clone, `scripts/demo` passed with a cost of 0.507, and the unpacked Debian packages ran their own copy of the walk-through. Two runs broke a rule, and neither was run again.
 
 **The soak, seed 73002, `loser_is_told`.** A console that had been jammed for 19 s lacked 213 entries, and gave a `superseded_at` that was true but short, 26 times and for up to 37 s. The API had promised null until it could tell. A flag was added afterwards.
 
@@ -231,3 +231,19 @@ The last change of code was the flag `may_be_superseded` in a command's answer. 
 | incident, 16 nodes | 74002 | all held |
 | audit, 16 nodes | 74001 to 74003 | all held, but for catch-up and cost |
 | soak | 73002 | Held, with `loser_is_told` as [changed for the flag](replaced-tests/fourth-reading.md). Its timing is real, so the short list may not have come about. |
+
+## The runs of 4.0.0
+
+These are of release 4.0.0, on one busy machine with 32 cores, at 30% loss and on fresh seeds. Most are of a build just before [its last fix](#after-the-last-change), which the soak's seed 73002 needed.
+
+| check | nodes | seeds | deliveries | result |
+| --- | --- | --- | --- | --- |
+| incident | 600 | 73001 | 703,885 | 17 of 18 promises held. **One gate stayed open,** as below |
+| incident | 600 | 74001 | 703,938 | all held |
+| incident | 16 | 73002 to 73007 | 111,472 | all held |
+| audit | 16 | 73001 to 73006 | 70,606 | all held, but for catch-up and cost |
+| drill | 14, and those added | 73001, 73002 | | all held |
+| soak | 16, 12 | 73001, 73002 | | both held |
+
+- **The open gate.** Just after the `go-on`, an urgent "close" with the default expiry waited 42 s to be stamped. Release 4.0.0 logged it with no time left, and the gate refused it. Such a command now carries no expiry.
+- **Speed.** Under these overlapping faults, catch-up often takes over 5 s, and 16 nodes cost far more than 0.6 frames each. On 600 nodes the order stood for about 20 s after the power cut. Both are [known issues](../docs/operators/known-issues.md).
