@@ -6,10 +6,12 @@ import threading
 import time
 
 import pytest
+from fake_modems import TcpModem
 from live_bridge import (ANSWERS, COMMANDS, arguments, await_answer, await_log, dated, end, next_session, send,
                          start_bridge)
-from live_mesh import eventually
+from live_mesh import LiveMesh, eventually
 from test_bridge_faults import CURSOR, Proxy, SlowNode, broker, order  # noqa: F401
+from test_real_radios import channel, use_kiss  # noqa: F401
 
 
 class Valve(Proxy):
@@ -45,6 +47,17 @@ def test_conditions_past_the_log_do_not_add_up_their_waits(make_mesh, broker):  
     client.publish(COMMANDS, order("close", targets=[1], urgent=True, expiry_s=90, **dated(client)))
     assert await_answer(client, "close")["state"] in ("queued", "pending", "accepted")
     assert await_answer(client, "19").get("error") == "past_log"
+
+
+def test_on_a_slow_radio_the_bridge_awaits_no_condition(emberline, tmp_path, broker, channel):  # noqa: F811
+    client = broker.client()
+    with contextlib.closing(LiveMesh(emberline, tmp_path, 1, 0, slowdown=64)) as mesh:
+        [console] = mesh.consoles
+        use_kiss([console], [channel.add(TcpModem(channel))])
+        console.start()
+        start_bridge(console, broker, "--commands")
+        client.publish(COMMANDS, order("held", targets=[1], if_quiet_since=500))
+        assert await_answer(client, "held").get("error") == "past_log"
 
 
 def test_a_stall_on_the_way_to_the_console_counts_as_a_wait(lone_console, broker, tmp_path):  # noqa: F811

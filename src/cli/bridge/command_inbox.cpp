@@ -12,6 +12,8 @@ constexpr int mark_patience_ticks = 5;  // a broker drops what its queue has no 
 // With 1,000 packets unsent, by default, Mosquitto leaves messages out, and sends them at the next
 // connection.
 constexpr std::uint64_t between_marks_max = 500;
+// The loop stands while the console awaits a condition's index, and must still keep the connection alive.
+constexpr std::chrono::seconds index_wait_max{10};
 
 }  // namespace
 
@@ -63,7 +65,8 @@ void CommandInbox::take_command(const MqttClient::Message& message) {
     const Provenance provenance{.is_suspect = is_suspect_,
                                 .is_retained = message.retained,
                                 .came_after = mark_.drained_ms ? order_.came_after : std::nullopt,
-                                .may_await_index = came >= awaits_no_index_until_};
+                                .may_await_index = came >= awaits_no_index_until_ &&
+                                                   condition_patience * plan_.slowdown <= index_wait_max};
     const Answer answer = submit_message(plan_.node, message.payload, provenance, order_);
     if (answer.is_nodes_refusal) {
         // All messages wait while the console awaits a condition's index, so such waits must not add up.

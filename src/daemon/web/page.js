@@ -32,8 +32,7 @@ function timeBetween(from, to) {
 }
 
 // Between which readings of the node's clock a moment lay, as the option `given` has it.
-export function readingsAt(time) {
-  const { boot, ms, asked, answered } = clock;
+export function readingsAt(time, { boot, ms, asked, answered } = clock) {
   const earliest = Math.floor(ms + timeBetween(answered, time)[0]);
   const latest = Math.ceil(ms + 1 + Math.min(timeBetween(asked, time)[1], FAR_AHEAD_MS));
   return `${Number.isFinite(earliest) ? `${boot}.${earliest}` : ""}..${boot}.${latest}`;

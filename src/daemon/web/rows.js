@@ -68,14 +68,14 @@ function readKeyClock() {
   }
 }
 
+export const tokenOf = (digits, isUrgent, text) =>
+  digits.replace(/^(.{8})(.{4})(.{3})(.{3})/, "$1-$2-8$3-8$4-") + hex(crc32(`${digits} ${Number(isUrgent)} ${text}`), 4);
+
 // A token: a UUID that names this browser as the giver, and has a rising count.
 function newKey(query, text) {
-  const options = new URLSearchParams(query);
-  const isUrgent = ["", "true"].includes(options.get("urgent"));
+  const isUrgent = ["", "true"].includes(new URLSearchParams(query).get("urgent"));
   const { clock, ms } = readKeyClock();
-  const digits = hex(clock, 8) + hex(ms, 11) + hex(randomWord(), 7);
-  const checksum = crc32(`${digits} ${Number(isUrgent)} ${text}`);
-  return digits.replace(/^(.{8})(.{4})(.{3})(.{3})/, "$1-$2-8$3-8$4-") + hex(checksum, 4);
+  return tokenOf(hex(clock, 8) + hex(ms, 11) + hex(randomWord(), 7), isUrgent, text);
 }
 
 // While the console runs on, all tries have the first one's readings, whatever is done to this browser's clock.

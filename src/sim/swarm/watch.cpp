@@ -153,7 +153,9 @@ void Watch::check_ages(NodeId node, LogIndex delivered) {
                 agreement.aged(*entry, freshness, mesh_.now());
             });
             reach(Branch::read_as_expired, freshness.expiry == Expiry::expired);
-            reach(Branch::dated_across_a_step, freshness.age_max && !freshness.since_stamp);
+            reach(Branch::dated_across_a_step,
+                  freshness.age_max && !freshness.age &&
+                      freshness.age_max < mesh_.now() - mesh_.host(node).booted_at());
         }
     }
 }

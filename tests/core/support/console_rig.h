@@ -79,7 +79,12 @@ public:
         };
         own.span_of = [this](Instant present, std::optional<Instant> from, Instant until, Instant) {
             const auto reading = [&](Instant then) { return source.stamp - (present - then) / stamp_tick; };
-            return Span{from ? std::optional{reading(*from)} : std::nullopt, reading(until)};
+            Span span{from ? std::optional{reading(*from)} : std::nullopt, reading(until)};
+            if (last_break) {
+                span.on_clocks = {{ClockName{1}, span.start, span.end}, {ClockName{2}, span.start, span.end}};
+                span.end = std::max(span.end, *last_break);
+            }
+            return span;
         };
         own.start_at = [this](Instant) { return committed_start; };
         console = std::make_unique<Console>(config.id, Recovered{disk.records, damaged}, std::move(own),
@@ -167,6 +172,7 @@ public:
     LogIndex inherited = 0;
     bool withholds_entries = false;
     std::optional<Stamp> committed_start;
+    std::optional<Stamp> last_break;
     GossipStore gossip_store;
     ReceiptBoard board{gossip_store};
     std::unique_ptr<WriteQueue> writes;

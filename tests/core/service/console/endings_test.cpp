@@ -1,9 +1,11 @@
 // A console never sends what it has called ended, whatever it has forgotten since.
 #include <gmock/gmock.h>
+#include <xxhash.h>
 
 #include "core/service/console/migrate/former_record.h"
 #include "core/service/console/tagging.h"
 #include "core/support/console_rig.h"
+#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -123,6 +125,34 @@ TEST(Endings, ThoseOfDiskFormat5OutlastTheUpgrade) {
     rig.admit();
     EXPECT_EQ(fate_of(rig, open_gate("a")), expired);
     EXPECT_EQ(fate_of(rig, open_gate("b")), accepted);
+}
+
+TEST(Endings, OpenBugThoseOfDiskFormat3DoToo) {
+    BitWriter key;
+    key.blob(bytes_of("a"));
+    key.number(0);
+    BitWriter content;
+    content.blob(bytes_of("open"));
+    content.flag(false);
+    content.number(0);
+    content.bits(7, node_bits);
+    const auto hash_of = [](const BitWriter& out) {
+        return XXH3_64bits(out.bytes().data(), out.bytes().size());
+    };
+    BitWriter page;
+    for (const std::uint64_t number : {0, 0, 1}) {
+        page.number(number);
+    }
+    page.bits(hash_of(key), hash_bits);
+    page.bits(lowest_bits(hash_of(content), 16) << 4U | 8U | static_cast<unsigned>(expired), hash_bits);
+    ConsoleRig rig;
+    rig.disk.records =
+        upgrade_records({{{"console/keys/0", std::move(page).take()}}}, {}, [](const Submission&) {
+            return "";
+        }).records;
+    rig.boot();
+    rig.admit();
+    expect_open_bug([&] { EXPECT_EQ(fate_of(rig, open_gate("a")), expired); });  // known issue: former-keys
 }
 
 class DatedToken : public testing::TestWithParam<bool> {
