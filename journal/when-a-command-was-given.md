@@ -36,7 +36,3 @@ A step of mesh time moves the saved end by its size, since it may make up for a 
 ## A follower's stale lines
 
 A clock reading on each line would let any client work out the wait, but changes every line of the log. The Python client instead reads a line again if it may have waited, which needs only its own clock, and also drops a command that was superseded meanwhile.
-
-## A lead: stamps that lie behind mesh time
-
-A trial check that the time since a stamp is never 3 s more than the command's true age failed in 3 of 200 seeds, with `givers`, `ip_links` and `clock_steps`. In each the reader was in step with the one clock that made the stamp, and the stamp lay 3 to 7 s behind that clock. So a timed start can come that much early, at all units alike. Why those sources' stamps lagged was not traced, and the check was not kept.
