@@ -13,7 +13,7 @@
 #include "daemon/api/documents.h"
 #include "daemon/api/target_words.h"
 #include "daemon/host/own_line.h"
-#include "daemon/words/instruction.h"
+#include "daemon/words/fold.h"
 #include "table/text.h"
 
 namespace emberline {
@@ -26,6 +26,7 @@ constexpr std::chrono::milliseconds clock_reuse_max{100};
 constexpr std::size_t line_bytes_min = 400;  // roughly, beside the payload in its two forms
 constexpr int reads_at_once_max = 256;       // of which a filter may pass none
 constexpr LogIndex live_looks_max = 32;
+constexpr std::chrono::milliseconds held_poll_gap{250};
 
 // For the rest of a pack or an admin record, which take seconds while the mesh is heard.
 constexpr std::chrono::seconds meaning_patience{5};
@@ -142,6 +143,7 @@ void LogRoutes::read_inbox(const HttpRequest& request, const ExchangePointer& ex
            .inbox = InboxPlace{options.text("after").value_or("")},
            .serves = topic,
            .takes_superseded = options.flag("superseded"),
+           .trusts_node = !options.flag("superseded") && !options.flag("stale"),
            .filter = {.unit = host_.config().id}},
           options);
 }
@@ -253,10 +255,12 @@ void LogRoutes::report(const HttpRequest& request, const std::string& entry, Out
     host_.soon([this, reporter, state](Node& node, Instant now) {
         reporter->taken = node.report_outcome(now, reporter->index, reporter->outcome, reporter->reason);
         if (reporter->taken) {
+            const std::optional<Entry> named =
+                service::unchecked_entry(node.read(now, reporter->index, {.effort = service::Effort::none}));
+            const std::string topic = named ? instruction_of(*named).topic : "";
+            own_.note_report(topic);
             if (state && reporter->taken->standing == reporter->outcome) {
-                // Before it is saved, so the receipt carries it.
-                const std::optional<Entry> named = service::unchecked_entry(node.read(now, reporter->index));
-                own_.post_for_command(named ? instruction_of(*named).topic : "", *state);
+                own_.post_for_command(topic, *state);  // before it is saved, so the receipt carries it
                 reporter->taken->write = std::max(reporter->taken->write, own_.save(node));
             }
             answer_once_saved(*reporter);
@@ -314,6 +318,10 @@ void LogRoutes::advance_soon(const ReaderPointer& reader) {
 
 void LogRoutes::advance(const ReaderPointer& reader, Instant now) {
     reader->clock_read = WallClock::now();
+    // An answer that does not follow ends where the log did when it was asked for.
+    if (reader->trusts_node && !reader->follows && !reader->began_in_arrears) {
+        reader->began_in_arrears = is_in_arrears(now) || reader->last < arrears_end_;
+    }
     send_part(reader, now);
 }
 
@@ -384,6 +392,15 @@ void LogRoutes::stream_part(const ReaderPointer& reader, std::string lines, bool
             finish(reader, now);
         } else if ((stuck && !reader->has_news) || !is_behind(*reader)) {
             reader->busy = false;
+            if (std::exchange(reader->is_held, false) && !std::exchange(reader->is_polled, true)) {
+                // A node can catch up with no change of its log.
+                reader->exchange->after(held_poll_gap, [this, reader] {
+                    reader->is_polled = false;
+                    if (!std::exchange(reader->busy, true)) {
+                        advance_soon(reader);
+                    }
+                });
+            }
         } else {
             with_clock(reader, now, [this, reader](Instant later) { send_part(reader, later); });
         }
@@ -432,14 +449,33 @@ std::vector<service::Delivery> LogRoutes::take_owed(Reader& reader, Instant now)
     return entries;
 }
 
-bool LogRoutes::is_for_inbox(Reader& reader, const Entry& entry) const {
+bool LogRoutes::is_in_arrears(Instant now) {
+    const NodeStatus status = host_.status(now);
+    arrears_end_ =
+        status.entries_missing > 0 ? status.newest_index : std::min(arrears_end_, status.newest_index);
+    return !host_.node().is_caught_up() || status.entries_missing > 0 || host_.delivered() < arrears_end_;
+}
+
+bool LogRoutes::is_for_inbox(Reader& reader, const Entry& entry, Instant now) {
     InboxPlace& inbox = reader.inbox.value();
     inbox.reach(entry.index, cursor_text({host_.config().mesh, entry.index, entry.hash}));
+    if (entry.index <= host_.node().incident_began_at()) {
+        return false;
+    }
     if (is_superseded_at(entry, host_.config().id)) {
         return reader.takes_superseded && is_superseded_safe(entry, host_.config().id);
     }
     if (entry.verdict == Verdict::applies && entry.authenticated) {
-        inbox.note_given(entry.index, instruction_of(entry).topic);
+        const Instruction instruction = instruction_of(entry);
+        // What the node lacks may undo it, or end its incident.
+        if (reader.trusts_node && !instruction.topic.empty() && sets_something(instruction.topic) &&
+            usual_kind_of(instruction) == Directive::Kind::unsafe && host_.freshness(now, entry).catch_up &&
+            (reader.began_in_arrears || is_in_arrears(now))) {
+            inbox.owe(entry.index, code_of(instruction.topic));
+            reader.is_held = true;
+            return false;
+        }
+        inbox.note_given(entry.index, instruction.topic);
         return true;
     }
     if (entry.verdict == Verdict::applies || entry.verdict == Verdict::unproven ||
@@ -450,10 +486,10 @@ bool LogRoutes::is_for_inbox(Reader& reader, const Entry& entry) const {
     return false;
 }
 
-std::string LogRoutes::lines_of(Reader& reader, const std::vector<Entry>& entries, Instant now) const {
+std::string LogRoutes::lines_of(Reader& reader, const std::vector<Entry>& entries, Instant now) {
     std::string lines;
     for (const Entry& entry : entries) {
-        if (reader.inbox && !is_for_inbox(reader, entry)) {
+        if (reader.inbox && !is_for_inbox(reader, entry, now)) {
             continue;
         }
         // It has aged while its proof was checked.

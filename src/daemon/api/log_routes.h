@@ -32,8 +32,12 @@ private:
         std::uint64_t entries_left = 0;
         bool follows = false;
         std::optional<InboxPlace> inbox;
-        std::string serves;                       // the one topic that it carries out; empty for all
-        bool takes_superseded = false;            // those that may be the unit's safe action
+        std::string serves;             // the one topic that it carries out; empty for all
+        bool takes_superseded = false;  // those that may be the unit's safe action
+        bool trusts_node = false;       // to give it no unsafe command that may be outdated
+        bool began_in_arrears = false;
+        bool is_held = false;  // it is owed such a one
+        bool is_polled = false;
         bool may_wait = false;                    // as in Interest
         std::optional<LogIndex> newest_unjudged;  // of those that an inbox has left out
         LogIndex incident_began_at = 0;           // when the reading began
@@ -73,8 +77,10 @@ private:
     void with_clock(const ReaderPointer& reader, Instant last_read, std::function<void(Instant)> task);
     [[nodiscard]] std::vector<service::Delivery> take_entries(Reader& reader, Instant now);
     [[nodiscard]] std::vector<service::Delivery> take_owed(Reader& reader, Instant now);
-    [[nodiscard]] bool is_for_inbox(Reader& reader, const Entry& entry) const;
-    [[nodiscard]] std::string lines_of(Reader& reader, const std::vector<Entry>& entries, Instant now) const;
+    // The node knows of entries that it has yet to fetch, or to deliver once it has fetched them.
+    [[nodiscard]] bool is_in_arrears(Instant now);
+    [[nodiscard]] bool is_for_inbox(Reader& reader, const Entry& entry, Instant now);
+    [[nodiscard]] std::string lines_of(Reader& reader, const std::vector<Entry>& entries, Instant now);
     void finish(const ReaderPointer& reader, Instant now);
     [[nodiscard]] std::optional<LogIndex> newest_live(Instant now, LogIndex last) const;
     [[nodiscard]] std::optional<HttpResponse> obstacle(const Reader& reader) const;
@@ -86,6 +92,7 @@ private:
     // A reader that got no answer for a while can tell by this whether the node restarted, or only stood
     // still.
     std::string run_ = std::to_string(WallClock::now().time_since_epoch().count());
+    LogIndex arrears_end_ = 0;
     HeldRequests<Reader> readers_{log_readers_max};
     HeldRequests<Reporter> reporters_{reporters_max};
 };

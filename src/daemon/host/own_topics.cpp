@@ -18,6 +18,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::chrono::seconds look_interval = 1s;
+// It is saved in the place of a state, which only a slot with a move keeps.
+constexpr const char* own_program_mark = "served";
 constexpr std::size_t looked_back_max = 256;
 // `emberline act` reads every 5 s, so a frozen one shows too.
 constexpr WallDuration attendance = 15s;
@@ -48,6 +50,7 @@ OwnTopics::OwnTopics(NodeHost& host, std::filesystem::path supplies)
         Slot& saved = slots_[read_short_text(in)];
         saved.move = read_short_text(in);
         saved.posted = read_short_text(in);
+        saved.had_own_program = !saved.move.empty() || std::exchange(saved.posted, "") == own_program_mark;
     }
     timer_.run_after(look_interval);
 }
@@ -56,9 +59,10 @@ WriteId OwnTopics::save(Node& node) const {
     BitWriter out;
     for (const auto& [topic, each] : slots_) {
         if (!topic.empty()) {
+            const std::string mark = each.attended || each.had_own_program ? own_program_mark : "";
             write_short_text(out, topic);
             write_short_text(out, each.move);
-            write_short_text(out, each.move.empty() ? "" : each.posted);
+            write_short_text(out, each.move.empty() ? mark : each.posted);
         }
     }
     return node.save_positions(std::move(out).take());
@@ -109,6 +113,12 @@ void OwnTopics::post_for_command(const std::string& topic, const std::string& st
     const bool has_room = slots_.contains(topic) || slots_.size() < topics_max;
     const bool is_its_own = topics.size() > 1 && std::ranges::count(topics, topic) > 0;
     post(is_its_own && has_room && !names_one ? topic : "", state);
+}
+
+void OwnTopics::note_report(const std::string& topic) {
+    if (const auto served = slots_.find(topic); served != slots_.end()) {
+        served->second.had_own_program = false;
+    }
 }
 
 void OwnTopics::recall_done(LogIndex index) {
@@ -191,8 +201,10 @@ std::optional<bool> OwnTopics::readiness(const std::string& topic, bool has_comm
     const auto attended = [&](const std::string& name) {
         return slots_.contains(name) ? slots_.at(name).attended : std::nullopt;
     };
+    const bool is_apart =
+        slots_.contains(topic) && slots_.at(topic).had_own_program && topics_of_kind(kind()).size() > 1;
     // A program that names its topic is the one to carry it out, whoever else reads.
-    const std::optional<WallTime> last = attended(topic) ? attended(topic) : attended("");
+    const std::optional<WallTime> last = attended(topic) || is_apart ? attended(topic) : attended("");
     // The kind may be blank, and the program may not have come back after a restart.
     const bool had_program = has_command && slots_.contains(topic) && has_topic(kind(), topic);
     if (!needs_program(kind(), topic, has_command) && !attended(topic) && !had_program) {

@@ -25,6 +25,8 @@ public:
     void guess(const std::string& topic, const std::string& position);
     // With a report on a command of that topic.
     void post_for_command(const std::string& topic, const std::string& state);
+    // Some program serves that topic, since it has reported on a command of it.
+    void note_report(const std::string& topic);
     // A program has carried that command out, and has reported it before.
     void recall_done(LogIndex index);
     // Another move outdates what was posted. A program that has a sensor names none.
@@ -41,6 +43,7 @@ public:
 private:
     struct Slot {
         std::optional<WallTime> attended;
+        bool had_own_program = false;  // in an earlier boot, so a reader that names no topic is another's
         std::string move;
         std::string guess;
         std::string posted;

@@ -2,6 +2,22 @@
 
 namespace emberline::service {
 
+namespace {
+
+// Commands to its id are for another once it has lost that. If it has never held it, all were.
+bool has_lost_id(const RosterLog& roster, const NodeConfig& config, LogIndex index) {
+    if (const Standing then = roster.standing_of(config, index); then != Standing::awaited) {
+        return has_ended(then);
+    }
+    LogIndex later = end_of_log;
+    while (has_ended(roster.standing_of(config, later)) && roster.holder(config.id, later).since > 0) {
+        later = roster.holder(config.id, later).since;
+    }
+    return later != end_of_log && roster.standing_of(config, later) == Standing::awaited;
+}
+
+}  // namespace
+
 Reading Judge::read(Instant now, LogIndex index, const Interest& interest) const {
     const NodeId self = from_.config.id;
     std::optional<Entry> entry = from_.log.entry(index);
@@ -15,10 +31,8 @@ Reading Judge::read(Instant now, LogIndex index, const Interest& interest) const
     if (interest.filter.doubts(*entry, from_.roster)) {
         return Filtered::cannot_tell;
     }
-    // Once a unit has lost its id, commands to that are for another.
-    const bool has_lost_id =
-        interest.filter.unit == self && has_ended(from_.roster.history().standing_of(from_.config, index));
-    if (has_lost_id || !interest.filter.matches(*entry, from_.roster)) {
+    if ((interest.filter.unit == self && has_lost_id(from_.roster.history(), from_.config, index)) ||
+        !interest.filter.matches(*entry, from_.roster)) {
         return Filtered::out;
     }
     const Verdict verdict = entry->verdict;
