@@ -582,6 +582,38 @@ void Actuator::note_sound(const Pending& command, bool has_program) {
     keep_last(sounds, sounds_max);
 }
 
+// A stop ends the sounds that were given before it, and must not silence a later one.
+bool Actuator::is_outlasted(const Pending& command) {
+    if (!state_.topic.once || !command.is_safe || state_.topic.is_sound(command.request.action)) {
+        return false;
+    }
+    state_.traces.sounds = sounds_after(command, state_.traces.sounds);
+    return !state_.traces.sounds.empty();
+}
+
+void Actuator::note_end(const Pending& command, const Fate& fate, std::vector<Report>& reports) {
+    if (fate.kind == Fate::Kind::failed) {
+        record(command, fate.reason, fate.is_overtaken);
+        if (command.seen.precedes_skipped) {  // its node takes no report on it
+            raise(fmt::format("dropped command {}", command.index));
+        }
+        // A unit that this one replaces may have carried out those from before its installation. Only the
+        // last is what a crew still wants of this one.
+        const bool is_wanted = fate.is_last && command.seen.applies && command.request.fault.empty();
+        if ((!command.lacks_record() || is_wanted) && !command.seen.reported) {
+            reports.push_back({command.cursor, false, fate.reason});
+        }
+    } else if (command.calls_off() && !command.moved_in && !command.seen.reported) {
+        record(command, "");
+        reports.push_back({command.cursor, true});
+    }
+    std::optional<Entry>& last_move = state_.traces.last_move;
+    if (fate.may_have_moved &&
+        (!command.seen.is_superseded || !last_move || comes_after(command.seen.given, *last_move))) {
+        last_move = command.seen.given;
+    }
+}
+
 std::optional<Pending> Actuator::settle() {
     obey_call_offs();
     std::vector<Fate> fates = decide(state_.commands, state_.traces, situation_);
@@ -595,39 +627,18 @@ std::optional<Pending> Actuator::settle() {
     if (has_read_) {
         state_.begun.clear();  // its command now has the record
     }
-    bool was_outlasted = false;
-    for (auto fate = fates.begin(); Pending & command : state_.commands) {
-        auto& [kind, reason, is_overtaken, may_have_moved, is_last] = *fate++;
-        if (kind == Fate::Kind::move && state_.topic.once && command.is_safe &&
-            !state_.topic.is_sound(command.request.action)) {
-            state_.traces.sounds = sounds_after(command, state_.traces.sounds);
-            was_outlasted = !state_.traces.sounds.empty();  // by one that was given later
-            kind = was_outlasted ? Fate::Kind::failed : kind;
-            reason = superseded_reason;
+    for (auto next = fates.begin(); Pending & command : state_.commands) {
+        Fate& fate = *next++;
+        if (fate.kind == Fate::Kind::move && is_outlasted(command)) {
+            fate.kind = Fate::Kind::failed;
+            fate.reason = superseded_reason;
+            is_undecided_ = true;  // another may be next
         }
-        if (kind == Fate::Kind::failed) {
-            record(command, reason, is_overtaken);
-            if (command.seen.precedes_skipped) {  // its node takes no report on it
-                raise(fmt::format("dropped command {}", command.index));
-            }
-            // A unit that this one replaces may have carried out those from before its installation. Only
-            // the last is what a crew still wants of this one.
-            const bool is_wanted = is_last && command.seen.applies && command.request.fault.empty();
-            if ((!command.lacks_record() || is_wanted) && !command.seen.reported) {
-                reports.push_back({command.cursor, false, reason});
-            }
-        }
-        if (kind == Fate::Kind::over && command.calls_off() && !command.moved_in && !command.seen.reported) {
-            record(command, "");
-            reports.push_back({command.cursor, true});
-        }
-        if (kind == Fate::Kind::failed || kind == Fate::Kind::over) {
-            if (may_have_moved && (!command.seen.is_superseded || !state_.traces.last_move ||
-                                   comes_after(command.seen.given, *state_.traces.last_move))) {
-                state_.traces.last_move = command.seen.given;
-            }
+        if (fate.has_ended()) {
+            note_end(command, fate, reports);
             continue;
         }
+        const Fate::Kind kind = fate.kind;
         plan_for(command, kind);
         if (kind == Fate::Kind::move) {
             chosen = command;
@@ -637,7 +648,6 @@ std::optional<Pending> Actuator::settle() {
     }
     state_.commands = std::move(kept);
     owe(state_, std::move(reports));
-    is_undecided_ |= was_outlasted;  // another may be next
     situation_.safe_due_since_s =
         is_safe_due ? std::optional{situation_.safe_due_since_s.value_or(situation_.now_s)} : std::nullopt;
     return chosen;

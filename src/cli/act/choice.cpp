@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <ranges>
-#include <utility>
 
 #include "core/service/command/topics.h"
 
@@ -332,8 +331,9 @@ std::vector<Fate> decide(std::span<const Pending> commands, const Traces& traces
         const Bearing bearing = folded.bearings[each];
         Fate& fate = fates[places[each]] = fate_of(command, bearing, later, now);
         add(later, command, fate);
+        fate.is_last = is_last && bearing != Bearing::called_off;
         if (bearing != Bearing::called_off && !command.calls_off()) {
-            fate.is_last = std::exchange(is_last, false);
+            is_last = false;
             const bool is_foreign = directive.worth == Worth::no_record && !command.is_safe &&
                                     !command.seen.is_superseded && is_due(command) &&
                                     bearing != Bearing::replaced;

@@ -191,21 +191,8 @@ std::vector<NodeId> UnitRoutes::units_in(const EntryFilter& filter) const {
                                : host_.node().roster().members(plain_name(filter.zone));
 }
 
-UnitRoutes::Row UnitRoutes::read_row(Node& node, Instant now, NodeId unit,
-                                     std::vector<service::Delivery>& entries) {
-    const auto read = [&](LogIndex index) {
-        service::Reading reading = host_.read(now, index);
-        auto* const delivery = std::get_if<service::Delivery>(&reading);
-        return delivery != nullptr ? &entries.emplace_back(std::move(*delivery)) : nullptr;
-    };
-    Row row{unit, host_.unit(now, unit)};
-    UnitStatus& status = row.status;
-    on_status_(unit, status);
-    if (const auto* const last = status.last_command ? read(status.last_command->entry.index) : nullptr) {
-        row.command_age = last->freshness.age_max;
-    } else if (std::exchange(status.last_command, std::nullopt)) {
-        status.knows_last_command = false;
-    }
+StandingCommands::Found UnitRoutes::find_standing(Node& node, Instant now, NodeId unit,
+                                                  const UnitStatus& status) {
     const auto appraise = [&](const Entry& entry, const Directive& command) {
         const ReceiptState receipt = node.fate_of(entry, unit).receipt;
         if (receipt == ReceiptState::done || receipt == ReceiptState::disputed) {
@@ -224,6 +211,25 @@ UnitRoutes::Row UnitRoutes::read_row(Node& node, Instant now, NodeId unit,
             found.wanted.emplace(told.name, told.index);
         }
     }
+    return found;
+}
+
+UnitRoutes::Row UnitRoutes::read_row(Node& node, Instant now, NodeId unit,
+                                     std::vector<service::Delivery>& entries) {
+    const auto read = [&](LogIndex index) {
+        service::Reading reading = host_.read(now, index);
+        auto* const delivery = std::get_if<service::Delivery>(&reading);
+        return delivery != nullptr ? &entries.emplace_back(std::move(*delivery)) : nullptr;
+    };
+    Row row{unit, host_.unit(now, unit)};
+    UnitStatus& status = row.status;
+    on_status_(unit, status);
+    if (const auto* const last = status.last_command ? read(status.last_command->entry.index) : nullptr) {
+        row.command_age = last->freshness.age_max;
+    } else if (std::exchange(status.last_command, std::nullopt)) {
+        status.knows_last_command = false;
+    }
+    const StandingCommands::Found found = find_standing(node, now, unit, status);
     LogIndex newest = 0;
     std::set<std::string> commanded;
     for (const auto* const commands : {&found.wanted, &found.waiting}) {
@@ -259,18 +265,9 @@ UnitRoutes::Row UnitRoutes::read_row(Node& node, Instant now, NodeId unit,
     return row;
 }
 
-Document UnitRoutes::judge(Row row, std::vector<Entry>::iterator& checked) {
+std::vector<std::pair<TopicView, Condition>> UnitRoutes::judge_topics(Row& row,
+                                                                      std::vector<Entry>::iterator& checked) {
     const RosterLog& roster = host_.node().roster();
-    Document document = label_document(roster.directory().label_of(row.id));
-    if (row.status.last_command) {
-        row.status.last_command->entry = std::move(*checked++);
-    }
-    add_status(document, row.status, row.command_age);
-    Document topics = Document::array();
-    Document gravest{{"wanted", nullptr}, {"wanted_known", row.status.knows_last_command}};
-    std::optional<std::pair<Condition, bool>> gravity;
-    Condition worst = condition_of(row.status);
-    document["condition"] = document["condition_topic"] = document["ready"] = nullptr;
     std::vector<std::pair<TopicView, Condition>> views;
     for (TopicView& view : row.topics) {
         if (view.wanted) {
@@ -293,7 +290,22 @@ Document UnitRoutes::judge(Row row, std::vector<Entry>::iterator& checked) {
             views.back() = {std::move(view), condition};
         }
     }
-    for (const auto& [view, condition] : views) {
+    return views;
+}
+
+Document UnitRoutes::judge(Row row, std::vector<Entry>::iterator& checked) {
+    const RosterLog& roster = host_.node().roster();
+    Document document = label_document(roster.directory().label_of(row.id));
+    if (row.status.last_command) {
+        row.status.last_command->entry = std::move(*checked++);
+    }
+    add_status(document, row.status, row.command_age);
+    Document topics = Document::array();
+    Document gravest{{"wanted", nullptr}, {"wanted_known", row.status.knows_last_command}};
+    std::optional<std::pair<Condition, bool>> gravity;
+    Condition worst = condition_of(row.status);
+    document["condition"] = document["condition_topic"] = document["ready"] = nullptr;
+    for (const auto& [view, condition] : judge_topics(row, checked)) {
         topics.push_back(topic_document(view, condition));
         if (const std::pair rank{condition, !view.wanted}; !gravity || rank < *gravity) {
             gravity = rank;

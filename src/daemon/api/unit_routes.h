@@ -38,8 +38,12 @@ private:
 
     struct Row;
 
+    [[nodiscard]] StandingCommands::Found find_standing(Node& node, Instant now, NodeId unit,
+                                                        const UnitStatus& status);
     // It adds the entries whose proofs must be checked.
     [[nodiscard]] Row read_row(Node& node, Instant now, NodeId unit, std::vector<service::Delivery>& entries);
+    [[nodiscard]] std::vector<std::pair<TopicView, Condition>> judge_topics(
+        Row& row, std::vector<Entry>::iterator& checked);
     [[nodiscard]] Document judge(Row row, std::vector<Entry>::iterator& checked);
     void read_table(const HttpRequest& request, const ExchangePointer& exchange, Form form);
     void begin_after_census(const ReaderPointer& reader);
