@@ -1,6 +1,7 @@
 #include "cli/act/choice.h"
 
 #include <algorithm>
+#include <functional>
 #include <ranges>
 
 #include "core/service/command/topics.h"
@@ -216,14 +217,16 @@ bool is_needless(const Pending& command, const Later& later) {
            (!is_of_run(*later.sure_safe) || *later.sure_safe == remark_in(command.payload));
 }
 
+Fate end_of(const Pending& command, std::string reason) {
+    if (command.may_have_happened && command.seen.applies && command.request.fault.empty()) {
+        reason = interrupted;  // any other would tell its sender to send it again
+    }
+    return has_moved(command) ? Fate{Fate::Kind::over} : Fate{Fate::Kind::failed, std::move(reason)};
+}
+
 Fate fate_of(const Pending& command, Bearing bearing, const Later& later, const Situation& now) {
     const Ruling ruling = rule_on(command, later, now);
-    const auto end = [&](std::string reason) {
-        if (command.may_have_happened && command.seen.applies && command.request.fault.empty()) {
-            reason = interrupted;  // any other would tell its sender to send it again
-        }
-        return has_moved(command) ? Fate{Fate::Kind::over} : Fate{Fate::Kind::failed, std::move(reason)};
-    };
+    const auto end = std::bind_front(end_of, std::cref(command));
     if (bearing == Bearing::called_off) {
         return end(called_off);
     }
