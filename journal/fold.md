@@ -11,14 +11,14 @@ One pure function, `fold` in `daemon/words`, takes a unit's commands of one topi
 | question | options | chosen, and why |
 | --- | --- | --- |
 | Who saves a "close" from a winner that is not obeyed? | The core passes over timed and expired winners. Or the unit decides. | The unit. The first left 14 of 10,000 of the model's histories broken, since only the target can judge a MAC, an action or an expiry. |
-| How does `act` know that a later move was made, once that command has left its list? | Read the inbox again. Or save the last move's span. | The span. Reading again costs the whole incident, with proofs, for each superseded command. |
+| How does `act` know that a later move was made, once that command has left its list? | Read the inbox again. Or save the spans of the last moves. | The spans. Reading again costs the whole incident, with proofs, for each superseded command. |
 | What is the sender told? | No `cancelled` for a safe action. Or `cancelled` until the unit says otherwise. | The second. A unit with its own program never answers a superseded command, and its sender would wait for good. |
 | How does the console's core know which receipts to ask for? | Ask for all that are cancelled. A new field. Or look for "open" and "sound" in the text. | The last, as `may_be_safe`. `act` uses the same test, so no unit acts where its sender was told that it would not. |
 
 ## What it costs
 
 - A superseded safe command costs each target a report, and a flood if it gives a reason. Where a unit's own program ignores it, the console asks as it does for any command that nobody reports.
-- `act`'s file grows by its sounds and its last 64 call-offs. A step that is logged more than 64 call-offs after its own is carried out if it is safe.
+- `act`'s file grows by its sounds, its last 16 moves and its last 64 call-offs. A step that is logged more than 64 call-offs after its own is carried out if it is safe.
 
 ## What the seeded test found
 

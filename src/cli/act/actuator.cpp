@@ -38,6 +38,7 @@ constexpr int evidence_looks = 2;  // one to learn what the node knows of, and o
 constexpr std::size_t cursors_max = 64;
 constexpr std::size_t outcomes_max = 256;
 constexpr std::size_t call_offs_max = 64;
+constexpr std::size_t moves_max = 16;
 constexpr std::size_t sounds_max = 256;
 constexpr std::size_t events_max = 16;
 
@@ -240,7 +241,7 @@ void Actuator::serve(const NodeView& view) {
     state_.generation = view.generation;
     if (std::exchange(state_.incident, view.incident) < view.incident) {
         std::erase_if(state_.commands, [&](const Pending& one) { return one.index <= view.incident; });
-        state_.traces.last_move.reset();
+        state_.traces.moves.clear();
     }
 }
 
@@ -268,6 +269,7 @@ InboxReading Actuator::read_on(const Inbox& inbox) {
             around_.note("the node no longer has the log that it gave; going back in it");
             retry_failed_safe_move();
             state_.traces.call_offs.clear();  // their indexes may be another history's
+            std::erase_if(state_.traces.moves, std::mem_fn(&Directive::is_superseded));
             for (Sound& sound : state_.traces.sounds) {
                 sound.command.given.index = 0;
             }
@@ -545,7 +547,7 @@ void Actuator::note_times(Pending& command) const {
 // A call-off is no move, so the position in force stays. But a siren that may be sounding can be called off
 // only by stopping it, once no other command wants its sound.
 void Actuator::obey_call_offs() {
-    auto& [call_offs, last_move, sounds] = state_.traces;
+    auto& [call_offs, moves, sounds] = state_.traces;
     std::erase_if(sounds, [&](const Sound& sound) {
         return state_.topic.once && !sound.has_program && around_.now_s() - sound.since_s > sound_max_s;
     });
@@ -607,10 +609,21 @@ void Actuator::note_end(const Pending& command, const Fate& fate, std::vector<Re
         record(command, "");
         reports.push_back({command.cursor, true});
     }
-    std::optional<Entry>& last_move = state_.traces.last_move;
-    if (fate.may_have_moved &&
-        (!command.seen.is_superseded || !last_move || comes_after(command.seen.given, *last_move))) {
-        last_move = command.seen.given;
+    if (fate.may_have_moved) {
+        trace_move(command);
+    }
+}
+
+// Urgency makes the order of commands in doubt no line, so the last move alone does not tell what may follow.
+void Actuator::trace_move(const Pending& command) {
+    std::vector<Directive>& moves = state_.traces.moves;
+    const Entry& given = command.seen.given;
+    const auto is_it = [&](const Directive& move) {
+        return move.given.index == command.index && move.given.stamp == given.stamp;
+    };
+    if ((given.span || given.stamp > 0) && !command.is_call_off && std::ranges::none_of(moves, is_it)) {
+        moves.push_back(directive_of(command, Worth::done));
+        keep_last(moves, moves_max);
     }
 }
 
@@ -829,6 +842,9 @@ void Actuator::note_move(const Pending& command, const std::string& failure) {
         kept->moved_in = around_.boot;
         kept->may_be_outdated = false;
     }
+    if (command.is_safe || !state_.topic.once) {  // no sound ends a stop
+        trace_move(command);
+    }
     std::ignore = settle();
     state_.begun.clear();
     if (!state_.topic.once) {  // only one is in force
@@ -836,8 +852,8 @@ void Actuator::note_move(const Pending& command, const std::string& failure) {
             return one.moved_in && !is_it(one) && (one.is_call_off || command.is_call_off);
         });
     }
-    if (!failure.empty() && !command.is_safe && std::erase_if(state_.commands, is_it) > 0) {
-        state_.traces.last_move = command.seen.given;  // no boot tries it again
+    if (!failure.empty() && !command.is_safe) {
+        std::erase_if(state_.commands, is_it);  // no boot tries it again
     }
     record(command, failure, command.is_safe);
     if (!command.moved_in && !command.seen.reported) {

@@ -64,6 +64,7 @@ private:
     void note_sound(const Pending& command, bool has_program);
     [[nodiscard]] bool is_outlasted(const Pending& command);
     void note_end(const Pending& command, const Fate& fate, std::vector<Report>& reports);
+    void trace_move(const Pending& command);
     // Decides, and drops the commands that have ended. Gives the one to move.
     [[nodiscard]] std::optional<Pending> settle();
     void plan_for(Pending& command, Fate::Kind kind);

@@ -206,9 +206,16 @@ bool stands_aside(const Pending& command, const Traces& traces, const Situation&
     if (now.once && !command.request.has_topic) {
         return true;  // a siren that stays silent is the worse failure
     }
-    const bool is_past =
-        !command.is_call_off && traces.last_move && !comes_after(command.seen.given, *traces.last_move);
-    return command.seen.is_superseded && !command.moved_in && (!command.seen.may_count || is_past);
+    // The log has judged nothing against a superseded command. Once that is carried out, it is as if it
+    // stood.
+    const auto is_in_its_way = [&](const Directive& move) {
+        const bool contends = command.seen.is_superseded ||
+                              (!command.is_safe && move.is_superseded && move.given.index < command.index);
+        return contends && !comes_after(command.seen.given, move.given);
+    };
+    const bool is_past = !command.is_call_off && std::ranges::any_of(traces.moves, is_in_its_way);
+    return !command.moved_in && (now.running.empty() || command.cursor != now.running) &&
+           (!command.seen.may_count || is_past);
 }
 
 // A long history need not be kept until its last safe move is made. But a run's step may yet be called off.

@@ -45,7 +45,7 @@ struct Sound {
 // What bears on later commands, of those that have been dealt with.
 struct Traces {
     std::vector<Directive> call_offs;  // the latest, for a step that is logged after its call-off
-    std::optional<Entry> last_move;    // or what may have been that. No command that was given before counts
+    std::vector<Directive> moves;      // the latest, and what may have been such
     std::vector<Sound> sounds;
 };
 

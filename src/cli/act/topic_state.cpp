@@ -115,10 +115,9 @@ void from_json(const Json& json, Pending& command) {
 }
 
 void to_json(Json& json, const Traces& traces) {
-    json = {{"call_offs", Json::array()},
-            {"last_move", traces.last_move ? giving_to_json(*traces.last_move) : Json{}},
-            {"sounds", Json::array()}};
+    json = {{"call_offs", Json::array()}, {"moves", Json::array()}, {"sounds", Json::array()}};
     std::ranges::transform(traces.call_offs, std::back_inserter(json["call_offs"]), directive_to_json);
+    std::ranges::transform(traces.moves, std::back_inserter(json["moves"]), directive_to_json);
     for (const Sound& sound : traces.sounds) {
         json["sounds"].push_back({{"command", directive_to_json(sound.command)},
                                   {"since_s", sound.since_s},
@@ -130,8 +129,8 @@ void from_json(const Json& json, Traces& traces) {
     for (const Json& call_off : json.at("call_offs")) {
         traces.call_offs.push_back(directive_in(call_off, Directive::Kind::call_off));
     }
-    if (!json.at("last_move").is_null()) {
-        traces.last_move = giving_in(json.at("last_move"));
+    for (const Json& move : json.value("moves", Json::array())) {
+        traces.moves.push_back(directive_in(move, Directive::Kind::unsafe));
     }
     for (const Json& sound : json.at("sounds")) {
         traces.sounds.push_back({directive_in(sound.at("command"), Directive::Kind::unsafe),

@@ -46,6 +46,35 @@ TEST(SupersededClose, UndoesNoLaterMoveThoughThatIsNoLongerInForce) {
     EXPECT_EQ(gate.reports.back(), "3 superseded");
 }
 
+TEST(SupersededClose, UndoesNoUrgentOpenThoughARoutineOneHasFollowedThat) {
+    UnitRig gate;
+    gate.add("open", given_at(200, {{"urgent", true}}));
+    gate.step();
+    gate.add("open", given_at(300));
+    gate.step();
+    Json in_doubt = superseded(100);
+    in_doubt.update({{"urgent", true}, {"span", {{"start", 100}, {"end", 400}}}});
+    gate.add("close", in_doubt);
+    gate.step_at({1, 30});
+    EXPECT_EQ(gate.reports.back(), "3 superseded");
+}
+
+TEST(SupersededClose, OnceItIsDoneYieldsOnlyToALaterOpen) {
+    UnitRig gate;
+    gate.add("gate clsoe", given_at(200));
+    Json in_doubt = superseded(100);
+    in_doubt["span"]["end"] = 400;
+    gate.add("close", in_doubt);
+    gate.step();
+    gate.restart();
+    gate.add("open", given_at(300));
+    gate.step_at({1, 30});
+    EXPECT_EQ(gate.reports.back(), "3 superseded");
+    gate.add("open", given_at(500));
+    gate.step();
+    EXPECT_EQ(gate.moved, (std::vector<LogIndex>{2, 4}));
+}
+
 TEST(SupersededClose, OfAnEarlierIncidentIsOnlyAnswered) {
     UnitRig gate;
     gate.add("close", superseded(100, false));
