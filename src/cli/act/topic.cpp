@@ -5,7 +5,7 @@
 #include "core/base/require.h"
 #include "core/base/short_text.h"
 #include "core/service/command/topics.h"
-#include "daemon/words/instruction.h"
+#include "daemon/words/fold.h"
 #include "table/text.h"
 
 namespace emberline::act {
@@ -63,6 +63,9 @@ std::string Topic::silencing() const {
 
 std::optional<Request> request_of(const Entry& entry, const Topic& topic, NodeId unit,
                                   std::string_view unit_name) {
+    if (is_head_of_run(entry)) {
+        return std::nullopt;
+    }
     Instruction own = read_instruction(entry.payload, topic.word());
     if (!own.fault.empty() && own.action == topic.safe) {
         own = read_loosely(entry.payload, topic.word());

@@ -81,8 +81,8 @@ EntrySearch::Progress StandingCommands::advance(Node& node, Instant now, Reading
         const bool counts = !command.is_superseded ||
                             (command.kind != Directive::Kind::unsafe &&
                              may_outlast_its_rivals(node, std::bind_front(&Node::read, &node, now), entry));
-        if (counts && !is_void(entry) && !forged_.contains(entry.hash) && sets_something(topic) &&
-            owes_report(entry, unit, label.kind)) {
+        if (counts && !is_head_of_run(entry) && !is_void(entry) && !forged_.contains(entry.hash) &&
+            sets_something(topic) && owes_report(entry, unit, label.kind)) {
             // A console keeps a copy for each of a zone's members.
             command.given = std::move(entry);
             command.given.proof = {};

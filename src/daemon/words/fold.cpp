@@ -5,6 +5,7 @@
 #include <set>
 
 #include "core/service/command/standing.h"
+#include "daemon/crew/runs.h"
 #include "table/text.h"
 
 namespace emberline {
@@ -170,6 +171,11 @@ bool is_of_run(std::string_view remark) {
     std::vector<std::string> words;
     boost::split(words, remark, boost::is_any_of(" "));
     return words.size() == 5 && words[3] == "step" && parse_number<std::uint64_t>(words[4]);
+}
+
+bool is_head_of_run(const Entry& entry) {
+    return entry.subject == run_subject && entry.topic.empty() && entry.span &&
+           entry.targets == std::vector{entry.console};
 }
 
 Directive::Kind usual_kind_of(const Instruction& instruction) {

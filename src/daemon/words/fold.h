@@ -27,6 +27,8 @@ enum class Start : std::uint8_t { due, early, unknown };
 [[nodiscard]] bool comes_after(const Entry& given, const Entry& stood);
 // Whether the remark is that of a run's step.
 [[nodiscard]] bool is_of_run(std::string_view remark);
+// It names its own console only so that it has a span, and asks nothing of that unit.
+[[nodiscard]] bool is_head_of_run(const Entry& entry);
 
 struct Directive {
     enum class Kind : std::uint8_t { unsafe, safe, call_off };

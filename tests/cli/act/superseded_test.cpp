@@ -201,6 +201,16 @@ TEST(Event, ThatIsNoSoundRunsOnceForEachCommand) {
     EXPECT_EQ(pump.moved, (std::vector<LogIndex>{1, 2}));
 }
 
+TEST(WaitingCommand, OutlastsARunThatItsOwnConsoleBegins) {
+    UnitRig gate;
+    gate.add("open *=60");
+    gate.add(R"({"plan": "east"})", {{"console", 4}, {"subject", "run"}});
+    gate.step();
+    gate.status["mesh_time"] = 60;
+    gate.step_at({50, 51});
+    EXPECT_EQ(gate.reports, Words{"1 done"});
+}
+
 TEST(Close, InAnEarlierReleasesWordsIsCarriedOut) {
     for (const auto& [text, report] : {std::pair{"close gate 7", "1 done"},
                                        {"Gate: close, now!", "1 done"},
