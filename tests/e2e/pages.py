@@ -88,3 +88,19 @@ def use_phone(browser):
 
 def is_wider_than_phone(browser):
     return browser.execute_script("return document.documentElement.scrollWidth") > 360
+
+
+def banner_lines(browser):
+    """Those that are in sight."""
+    return browser.execute_script("""const banner = document.getElementById("banner").getBoundingClientRect();
+        return [...document.querySelectorAll("#headline, #also > *")].filter((line) => {
+          const box = line.getBoundingClientRect();
+          return box.height > 0 && box.top >= Math.max(banner.top, 0) && box.bottom <= banner.bottom;
+        }).map((line) => line.innerText)""")
+
+
+def await_banner(browser, *wanted):
+    try:
+        eventually(lambda: banner_lines(browser) == list(wanted))
+    except AssertionError as failure:
+        raise AssertionError(f"the banner shows {banner_lines(browser)} of {text_of(browser, '#banner')}") from failure

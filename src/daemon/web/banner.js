@@ -1,4 +1,4 @@
-// The one line that is always in sight. It is green only if all was well when last heard.
+// What is always in sight. It is green only if all was well when last heard, and no bad news hides other bad news.
 
 import { CONDITIONS } from "./condition.js";
 import { eventHeadline } from "./events.js";
@@ -6,8 +6,9 @@ import { knownLinks } from "./links.js";
 import { crewRows, isUnseenLoss, outcomeOf } from "./recent.js";
 import { byId, element, show, spanOf } from "./page.js";
 import { nameOf } from "./roster.js";
+import { sectorHeadline } from "./sectors.js";
 import { isTableFresh, lastHeardS, tableFailure, tableThrough } from "./units.js";
-import { warningHeadline } from "./warnings.js";
+import { warningDoubt, warningHeadline } from "./warnings.js";
 
 const LOSSES = {
   "not sent": "A command was not sent", failed: "A command has failed", overtaken: "A command was overtaken", unknown: "A command's outcome is unknown",
@@ -41,22 +42,32 @@ function ofUnits(items) {
   ];
 }
 
+function lossHeadline() {
+  const loss = crewRows().map((row) => [row, outcomeOf(row, true)[0]]).find(([row, word]) => isUnseenLoss(row, word));
+  return loss && ["bad", LOSSES[loss[1]]];
+}
+
 function ofCommands() {
   const outcomes = crewRows().map((row) => [row, outcomeOf(row, true)[0]]);
-  const [, loss] = outcomes.find(([row, word]) => isUnseenLoss(row, word)) || [];
   // Once the table has a command, its units tell of it.
   const isNew = ({ command }) => command.receipts.length > 0 && (command.index ?? Infinity) > tableThrough();
   return [
-    loss && ["bad", LOSSES[loss]],
     outcomes.some(([row, word]) => word === "failed" && isNew(row)) && ["bad", LOSSES.failed],
     outcomes.some(([row, word]) => word === "sending" || (word === "sent" && isNew(row))) && ["wait", "A command is on its way"],
   ];
 }
 
-export function showBanner(tone, words, age = "") {
-  byId("banner").className = tone;
-  show("headline", ...[words].flat());
-  show("census-age", age);
+const gravestOf = (lines) => ["bad", "wait", "plain", "good"].map((tone) => lines.find((line) => line && line[0] === tone)).find(Boolean);
+
+// Each line is a tone and its words.
+export function showBanner(lines, age = "") {
+  const [first, ...others] = lines.filter(Boolean);
+  byId("banner").className = gravestOf(lines)[0];
+  byId("banner").toggleAttribute("data-full", others.length > 0);
+  document.documentElement.style.setProperty("--more-lines", Math.max(others.length - 1, 0));
+  show("headline", ...first.slice(1));
+  show("also", ...others.map(([, ...words]) => element("div", "", ...words)));
+  show("census-age", others.length > 0 ? "" : age);
 }
 
 // A unit that has died since it was last heard looks like a quiet one, so the page says only how they were.
@@ -65,12 +76,24 @@ function ageOfCensus(items) {
   return ages.length > 1 ? `Units as heard up to ${spanOf(Math.ceil(Math.max(...ages)))} ago` : "";
 }
 
-// A crew's warning, or else the gravest. A pause comes before all that it may have caused.
+// What the page knew still holds while it has no news.
+export const showSilence = (first) => showBanner([first, warningHeadline(), sectorHeadline(), lossHeadline()]);
+
+// A pause comes first, and stands for all that it may have caused.
 export function showStanding(status, items, failure) {
   const own = ofNode(status).filter(Boolean);
-  const others = status.role === "console" ? [eventHeadline(), ...ofUnits(items), ...ofCommands()] : [["good", "This node is delivering"]];
-  const all = [...own, ...others, failure && ["wait", "Some of this page may be out of date"]].filter(Boolean);
-  const gravest = ["bad", "wait", "plain", "good"].map((tone) => all.find(([each]) => each === tone)).find(Boolean);
-  const [tone, ...words] = warningHeadline() || [gravest[0], ...(status.pause ? own[0] : gravest).slice(1)];
-  showBanner(tone, words, ageOfCensus(items));
+  const isConsole = status.role === "console";
+  const rest = gravestOf([...own.filter(([tone]) => tone !== "bad"), ...(isConsole ? [...ofUnits(items), ...ofCommands()] : [["good", "This node is delivering"]]),
+    failure && ["wait", "Some of this page may be out of date"]]);
+  const grave = [
+    status.pause ? [gravestOf([...own, rest])[0], ...own[0].slice(1)] : own.find(([tone]) => tone === "bad"),
+    warningHeadline(),
+    status.pause && sectorHeadline(),
+    eventHeadline(),
+    !status.pause && rest[0] === "bad" && rest,
+    lossHeadline(),
+  ].filter(Boolean);
+  const doubts = [!status.pause && warningDoubt()].filter(Boolean);
+  const isRestTold = grave.length > 0 || (doubts.length > 0 && rest[0] === "good");
+  showBanner([...grave, !isRestTold && rest, ...doubts], ageOfCensus(items));
 }

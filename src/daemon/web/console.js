@@ -1,6 +1,6 @@
 // The console's page. It polls, because a browser allows few open streams to one node across all its tabs.
 
-import { showBanner, showStanding } from "./banner.js";
+import { showBanner, showSilence, showStanding } from "./banner.js";
 import { chosenNode, showBoard, startBoard } from "./board.js";
 import { conditionOf } from "./condition.js";
 import { markEventsSeen, refreshEvents, showEvents } from "./events.js";
@@ -15,7 +15,7 @@ import { refreshSectors, showSectors, startSectors } from "./sectors.js";
 import { onClickInList, refreshSent } from "./sent.js";
 import { watchTaps } from "./taps.js";
 import { allUnits, isTableFresh, refreshUnits, tableFailure, tableLabels } from "./units.js";
-import { refreshWarnings, showWarnings, startWarnings } from "./warnings.js";
+import { refreshWarnings, showWarnings, startWarnings, warningHeadline } from "./warnings.js";
 
 const POLL_MS = 400;
 const FIRST_POLL_MS = 100;
@@ -76,7 +76,7 @@ function drawAll() {
   byId("show-crews").hidden = byId("board").hidden;
   show("other-view", isOnBoard() ? "Details" : "Board");
   if (!isOpen) {
-    showBanner(...(isSignedIn() && silence ? ["bad", silence] : ["plain", "Emberline"]));
+    showBanner([isSignedIn() && silence ? ["bad", silence] : ["plain", "Emberline"]]);
     return;
   }
   const answers = !silence && Math.abs(Date.now() - statusAt) < STATUS_LIFE_MS; // a phone may have slept
@@ -86,14 +86,14 @@ function drawAll() {
   if (answers) {
     showStanding(status, items, failure);
   } else {
-    showBanner(...(silence ? ["bad", silence] : ["plain", "Checking…"]));
+    showSilence(silence ? ["bad", silence] : ["plain", "Checking…"]);
   }
+  showWarnings(status, isOnBoard() ? "side" : "details");
   if (isOnBoard()) {
     const pause = status.pause ? "This console is out of touch. Units may have moved since they reported, and sound ones may show as silent." : "";
-    showWarnings(status);
     showEvents();
     showRuns(status);
-    showSectors(status);
+    showSectors(status, answers && !status.pause);
     showBoard(items, status, answers, silence ? "Units may have moved since they reported." : pause);
   }
 }
@@ -103,7 +103,7 @@ function draw() {
   try {
     drawAll();
   } catch (error) {
-    showBanner("bad", "This page has a fault, and may be out of date", error.message);
+    showBanner([["bad", "This page has a fault, and may be out of date"], warningHeadline()], error.message);
     reportError(error);
   }
 }
@@ -134,8 +134,8 @@ async function refresh() {
     const parts = await Promise.allSettled([loadRoster(`${next.roster_revision} ${next.orders?.count} ${tableLabels()}`)]);
     takeStatus(next, askedAt);
     drawIfRested();
-    parts.push(...await Promise.allSettled([refreshSent(status), refreshEvents(status), isConsole() && refreshWarnings(),
-      ...(isOnBoard() ? [refreshRuns(), refreshSectors()] : []), !isOnBoard() && extendLog(status).then(showCondition)]));
+    parts.push(...await Promise.allSettled([refreshSent(status), refreshEvents(status), ...(isConsole() ? [refreshWarnings(), refreshSectors(status)] : []),
+      isOnBoard() ? refreshRuns() : extendLog(status).then(showCondition)]));
     failure = parts.find((part) => part.reason)?.reason;
     if (failure) {
       forgetRoster();

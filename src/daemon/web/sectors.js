@@ -1,35 +1,44 @@
 // Who holds each sector, and the steps that this console can take.
 
 import { ask } from "./ask.js";
-import { button, byId, call, capital, element, onButton, show } from "./page.js";
+import { button, byId, call, capital, element, factsOf, onButton, show } from "./page.js";
 import { askForJob } from "./rows.js";
 
 let sectors = [];
+let own = []; // the names of those that this console held when it last could tell
+let self = null;
 let doubt = "";
 let problem = "";
 const awaited = new Set(); // sectors whose steps have no answer yet
 let redraw = null;
 
-export async function refreshSectors() {
+export async function refreshSectors(status) {
+  self = status?.node ?? self;
   [sectors, doubt] = await call("v1/sectors").then((lines) => [lines, ""], (error) => [[], `Holders are not known: ${error.message}`]);
+  own = doubt ? own : sectors.filter(({ holder }) => holder === self).map(({ sector }) => sector);
 }
 
-function stepsFor({ holder, offered_to: offered }, self) {
+// For a console that is out of touch.
+export const sectorHeadline = () => own.length > 0 && ["wait", "May not be yours now: ", ...factsOf(own)];
+
+function stepsFor({ holder, offered_to: offered }) {
   if (holder === self) {
     return [offered ? "take" : "offer", "release"];
   }
   return [holder ? (offered === self && "accept") || "seize" : "take"];
 }
 
-export function showSectors(status) {
+export function showSectors(status, isInTouch) {
+  const badge = () => element("span", `state ${isInTouch ? "active" : "wait"}`, isInTouch ? "yours" : "unconfirmed");
   const control = (sector, step) => Object.assign(
     button("quiet", sector.sector, `${step} ${sector.index}`, step === "take" && sector.holder ? "Keep" : capital(step)), { disabled: awaited.has(sector.sector) });
   byId("new-sector").hidden = status.read_only;
+  byId("sector-doubt").hidden = isInTouch || sectors.length === 0;
   show("sector-problem", awaited.size > 0 ? "It is not decided yet…" : problem || doubt);
   show("sector-rows", ...sectors.map((sector) => element("li", "",
     element("div", "text", element("bdi", "name", sector.sector), " ", element("bdi", "", sector.summary),
-      sector.holder === status.node ? element("span", "state active", "yours") : ""),
-    element("div", "buttons", ...(status.read_only ? [] : stepsFor(sector, status.node).map((step) => control(sector, step)))))));
+      sector.holder === self ? badge() : ""),
+    element("div", "buttons", ...(status.read_only ? [] : stepsFor(sector).map((step) => control(sector, step)))))));
 }
 
 // Each step asks first, since a drone may be in the air. `after` is its last step as the page showed it.

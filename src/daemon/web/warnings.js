@@ -1,21 +1,37 @@
 // Other crews' messages. One fills the banner and sounds until somebody at this console presses Seen.
 
-import { button, byId, call, element, factsOf, onButton, show, spanOf } from "./page.js";
+import { Refusal, button, byId, call, element, factsOf, onButton, show, spanOf } from "./page.js";
 import { sendNew } from "./rows.js";
 
 const RING_GAP_MS = 1500;
 const RING_S = 0.5;
 
 let warnings = []; // the urgent first, and then the newest
+let isWhole = true;
 let audio = null; // a browser allows none before the first tap
+let rungAt = -Infinity;
 
+// A console that cannot vouch for an empty list refuses it.
 export async function refreshWarnings() {
-  warnings = await call("v1/warnings?stale");
+  try {
+    warnings = await call("v1/warnings");
+    isWhole = warnings.every(({ whole }) => whole);
+  } catch (error) {
+    isWhole = false;
+    warnings = error instanceof Refusal ? await call("v1/warnings?stale") : await Promise.reject(error);
+  }
+  ring(); // a hidden tab's repeating timers may run only once a minute
 }
+
+export const warningDoubt = () => !isWhole && ["wait", "Warnings may be missing here"];
 
 export const warningHeadline = () => warnings.length > 0 && ["bad", ...factsOf([warnings[0].text, warnings[0].from, warnings.length > 1 && `and ${warnings.length - 1} more`])];
 
-export function showWarnings(status) {
+// `view` is the id of what they head.
+export function showWarnings(status, view) {
+  if (byId("warnings").parentElement.id !== view) {
+    byId(view).prepend(byId("warnings"));
+  }
   byId("warnings").hidden = warnings.length === 0;
   byId("warn").hidden = status.read_only;
   show("warning-rows", ...warnings.map(({ cursor, from, text, age_min_s: age }) => element("li", "",
@@ -24,7 +40,8 @@ export function showWarnings(status) {
 }
 
 function ring() {
-  if (warnings.length > 0 && audio?.state === "running") {
+  if (warnings.length > 0 && audio?.state === "running" && performance.now() - rungAt >= RING_GAP_MS) {
+    rungAt = performance.now();
     const tone = new OscillatorNode(audio, { type: "square", frequency: 880 });
     tone.connect(audio.destination);
     tone.start();
@@ -35,14 +52,16 @@ function ring() {
 
 export function startWarnings(redraw) {
   document.addEventListener("click", ({ isTrusted }) => isTrusted && (audio = audio || new AudioContext()).resume(), { capture: true });
-  setInterval(ring, RING_GAP_MS);
+  setInterval(ring, RING_S * 1000);
   onButton("warning-rows", ({ value }) => call(`v1/log/${value}/done?stale`, { method: "POST" }).then(refreshWarnings)
     .then(() => show("seen-problem"), (error) => show("seen-problem", error.message)).then(redraw));
   byId("warn").addEventListener("submit", async (event) => {
     event.preventDefault();
-    const answer = sendNew(new URLSearchParams({ topic: "message", urgent: true }), byId("warn-text").value);
+    const typed = byId("warn-text").value;
+    const answer = sendNew(new URLSearchParams({ topic: "message", urgent: true }), typed);
     event.target.reset();
     const refusal = await answer;
+    byId("warn-text").value = byId("warn-text").value || (refusal ? typed : "");
     show("warn-problem", refusal ? `Not sent: ${refusal}` : "");
     redraw();
   });
