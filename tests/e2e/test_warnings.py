@@ -95,7 +95,7 @@ def test_the_page_warns_and_sounds_until_seen(trucks, browser):  # noqa: F811
     press(browser, "#warn button")
     [warning] = eventually(lambda: base.call("GET", "/v1/warnings").lines)
     base.call("POST", f"/v1/log/{warning['cursor']}/done")
-    await_text(browser, "#recent", "Seen by truck-1. Not seen yet by truck-3.")
+    await_text(browser, "#owed", "Seen by truck-1. Not seen yet by truck-3.")
 
 
 def test_a_console_that_has_not_caught_up_does_not_say_that_no_warning_waits(trucks, cli, client):  # noqa: F811

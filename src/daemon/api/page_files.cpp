@@ -11,6 +11,7 @@
 #include "embedded/console_js.h"
 #include "embedded/events_js.h"
 #include "embedded/form_js.h"
+#include "embedded/jobs_js.h"
 #include "embedded/leaflet_css.h"
 #include "embedded/leaflet_esm_min_js.h"
 #include "embedded/links_js.h"
@@ -42,6 +43,7 @@ std::span<const PageFile> console_page_files() {
                                       PageFile{"/buttons.js", script_type, embedded::buttons_js},
                                       PageFile{"/taps.js", script_type, embedded::taps_js},
                                       PageFile{"/events.js", script_type, embedded::events_js},
+                                      PageFile{"/jobs.js", script_type, embedded::jobs_js},
                                       PageFile{"/links.js", script_type, embedded::links_js},
                                       PageFile{"/log.js", script_type, embedded::log_js},
                                       PageFile{"/map.js", script_type, embedded::map_js},

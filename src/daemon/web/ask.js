@@ -22,6 +22,12 @@ export function ask(question, yes, field) {
   dialog.showModal();
   return new Promise((answer) => {
     byId("yes").onclick = () => (field ? byId("answer").value.trim() && answer(byId("answer").value.trim()) : answer(true));
+    byId("answer").onkeydown = (press) => {
+      if (press.key === "Enter" && !press.isComposing) {
+        press.preventDefault(); // or it would press the button that gets the focus back
+        byId("yes").click();
+      }
+    };
     byId("no").onclick = dialog.oncancel = () => answer(false);
   }).finally(() => {
     clearTimeout(timer);

@@ -2,8 +2,9 @@
 
 import { CONDITIONS } from "./condition.js";
 import { eventHeadline } from "./events.js";
+import { jobHeadline } from "./jobs.js";
 import { knownLinks } from "./links.js";
-import { crewRows, isUnseenLoss, outcomeOf } from "./recent.js";
+import { crewRows, isUnseenLoss, outcomeOf, unseenHeadline } from "./recent.js";
 import { byId, element, show, spanOf } from "./page.js";
 import { nameOf } from "./roster.js";
 import { sectorHeadline } from "./sectors.js";
@@ -53,7 +54,7 @@ function ofCommands() {
   const isNew = ({ command }) => command.receipts.length > 0 && (command.index ?? Infinity) > tableThrough();
   return [
     outcomes.some(([row, word]) => word === "failed" && isNew(row)) && ["bad", LOSSES.failed],
-    outcomes.some(([row, word]) => word === "sending" || (word === "sent" && isNew(row))) && ["wait", "A command is on its way"],
+    outcomes.some(([row, word]) => word === "sending" || (word === "sent" && row.command.topic !== "message" && isNew(row))) && ["wait", "A command is on its way"],
   ];
 }
 
@@ -77,7 +78,7 @@ function ageOfCensus(items) {
 }
 
 // What the page knew still holds while it has no news.
-export const showSilence = (first) => showBanner([first, warningHeadline(), sectorHeadline(), lossHeadline()]);
+export const showSilence = (first) => showBanner([first, warningHeadline(), sectorHeadline(), lossHeadline(), jobHeadline(), unseenHeadline()]);
 
 // A pause comes first, and stands for all that it may have caused.
 export function showStanding(status, items, failure) {
@@ -92,8 +93,9 @@ export function showStanding(status, items, failure) {
     eventHeadline(),
     !status.pause && rest[0] === "bad" && rest,
     lossHeadline(),
+    jobHeadline(),
   ].filter(Boolean);
-  const doubts = [!status.pause && warningDoubt()].filter(Boolean);
+  const doubts = [unseenHeadline(), !status.pause && warningDoubt()].filter(Boolean);
   const isRestTold = grave.length > 0 || (doubts.length > 0 && rest[0] === "good");
   showBanner([...grave, !isRestTold && rest, ...doubts], ageOfCensus(items));
 }

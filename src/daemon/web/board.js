@@ -3,10 +3,11 @@
 import { confirmed } from "./ask.js";
 import { actingIn, buttonFor, buttonsOf, countOf, isActuator, sideOf, wordFor } from "./buttons.js";
 import { CONDITIONS, TONES, isLow } from "./condition.js";
+import { drawJob, lostJobs } from "./jobs.js";
 import { checkLinks, knownLinks, partnersOf, showLinks } from "./links.js";
 import { bringIntoView, showMap, startMap } from "./map.js";
 import { button, byId, capital, element, factsOf, onButton, show, spanOf } from "./page.js";
-import { crewRows, drawOutcome, isUnseenLoss, markSeen, outcomeOf } from "./recent.js";
+import { crewRows, crewWords, drawOutcome, isAwaitedWarning, isHead, isUnseenLoss, markSeen, outcomeOf } from "./recent.js";
 import { nameOf, targetFor } from "./roster.js";
 import { isInFlight, sendNew } from "./rows.js";
 import { startTest } from "./runs.js";
@@ -50,14 +51,14 @@ function cellsOf(unit, { topic, condition, position, wanted, wanted_known: isKno
   const isDone = !told && wanted?.receipt === "done";
   return [
     isAlone ? "" : element("span", "facts topic", ...factsOf([topic || "other", CONDITIONS[condition]?.word])),
-    cell("wanted", wanted && ((topic === "gate" && wordFor(wanted.action)) || wanted.text), isKnown ? "nothing yet" : "not known",
+    cell("wanted", wanted && ((topic === "gate" && wordFor(wanted.action)) || crewWords(wanted.text)), isKnown ? "nothing yet" : "not known",
       wanted ? ago(unit, wanted.age_max_s) : ""),
     cell("reported", isDone ? "done" : wordFor(told), unit.state_age_s === null ? "not known" : "nothing", isDone ? "" : ago(unit, unit.state_age_s)),
   ];
 }
 
 function standing(unit) {
-  const topics = unit.by_topic.length === 0 && unit.state ? [{ wanted_known: true }] : unit.by_topic;
+  const topics = unit.by_topic.length === 0 && unit.state ? [{ wanted_known: true }] : unit.by_topic.filter(({ wanted }) => !isHead(wanted?.text));
   const notes = [
     ...topics.map(({ wanted }) => wanted?.reason),
     ...topics.map(({ topic, ready }) => ready === false && `no program is running for its ${topic}`),
@@ -166,7 +167,10 @@ function showChosen(items, status, answers) {
 
 function showRecent(answers) {
   const isShown = (row, place) => place < RECENT_SHOWN || isUnseenLoss(row, outcomeOf(row, answers)[0]);
-  const rows = crewRows().filter((row, place) => isShown(row, place) && row !== chosen.sent);
+  const rows = crewRows().filter((row, place) => isShown(row, place) && row !== chosen.sent && !isAwaitedWarning(row));
+  const owed = [...lostJobs().map((job) => drawJob(job, answers)), ...crewRows().filter(isAwaitedWarning).map((row) => drawOutcome(row, answers))];
+  byId("owed").hidden = owed.length === 0;
+  show("owed-rows", ...owed);
   byId("sent").hidden = rows.length === 0;
   show("recent", ...rows.map((row) => drawOutcome(row, answers)));
 }
@@ -250,6 +254,7 @@ export function startBoard(draw) {
   onButton("actions", ({ value }, tap) => send(value, mayHaveMissed(tap)));
   onButton("recent", onOutcome);
   onButton("chosen-sent", onOutcome);
+  onButton("owed-rows", (target, tap) => target.matches(".seen") && onOutcome(target, tap));
   onButton("test", () => startTest(chosen.target));
   onButton("whole-field", () => bringIntoView(allUnits()));
   onButton("check-links", () => checkLinks().finally(redraw));

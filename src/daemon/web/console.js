@@ -5,6 +5,7 @@ import { chosenNode, showBoard, startBoard } from "./board.js";
 import { conditionOf } from "./condition.js";
 import { markEventsSeen, refreshEvents, showEvents } from "./events.js";
 import { send, showCondition, showExpiries } from "./form.js";
+import { paceJobs, startJobs } from "./jobs.js";
 import { refreshLinks } from "./links.js";
 import { extendLog } from "./log.js";
 import { Refusal, byId, call, element, show } from "./page.js";
@@ -119,6 +120,7 @@ function drawIfRested() {
 
 function takeStatus(next, askedAt) {
   showExpiries(next.radio.slowdown);
+  paceJobs(next);
   if (status?.signing_off && !next.signing_off) {
     ["send-answer", "chosen-problem"].forEach((id) => show(id));
   }
@@ -134,7 +136,7 @@ async function refresh() {
     const parts = await Promise.allSettled([loadRoster(`${next.roster_revision} ${next.orders?.count} ${tableLabels()}`)]);
     takeStatus(next, askedAt);
     drawIfRested();
-    parts.push(...await Promise.allSettled([refreshSent(status), refreshEvents(status), ...(isConsole() ? [refreshWarnings(), refreshSectors(status)] : []),
+    parts.push(...await Promise.allSettled([refreshSent(status), refreshEvents(status), ...(isConsole() ? [refreshWarnings(status), refreshSectors(status)] : []),
       isOnBoard() ? refreshRuns() : extendLog(status).then(showCondition)]));
     failure = parts.find((part) => part.reason)?.reason;
     if (failure) {
@@ -204,6 +206,7 @@ byId("show-crews").addEventListener("click", () => {
 });
 watchTaps();
 startBoard(draw);
+startJobs(draw);
 startRuns(draw);
 startWarnings(draw);
 startSectors(draw);

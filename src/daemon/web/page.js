@@ -60,7 +60,7 @@ export async function call(path, options = {}, patienceMs = PATIENCE_MS) {
   const response = await fetch(path, {
     ...options,
     headers: { Authorization: `Bearer ${sessionStorage.getItem("token")}`, "Emberline-Page": location.origin },
-    signal: AbortSignal.timeout(patienceMs),
+    signal: options.signal || AbortSignal.timeout(patienceMs),
   });
   // A proxy answers for a node that it has lost, and knows nothing of the request's fate.
   const reading = response.headers?.get("Emberline-Clock");

@@ -18,7 +18,7 @@ function namesOf(receipts) {
   return names.join(", ") + (receipts.length > NAMES_SHOWN ? ` and ${receipts.length - NAMES_SHOWN} more` : "");
 }
 
-function receiptsInWords({ receipts, zone, topic, may_still_act: mayStillAct }) {
+function receiptsInWords({ receipts, zone, topic, subject, may_still_act: mayStillAct }) {
   const acting = receipts.filter((each) => !each.stands_by);
   const having = (state) => acting.filter((receipt) => receipt.state === state);
   if (topic === "message") {
@@ -26,7 +26,7 @@ function receiptsInWords({ receipts, zone, topic, may_still_act: mayStillAct }) 
       .filter(([, some]) => some.length > 0).map(([lead, some]) => `${lead} ${some.map(nameThen).join(", ")}.`).join(" ");
   }
   return [
-    acting.length === 0 && "It names no unit that will report.",
+    acting.length === 0 && subject !== "sector" && "It names no unit that will report.",
     (acting.length > 1 || zone) && `${having("done").length} of ${countOf(acting.map(({ target }) => unitWith(target) || {}))} done.`,
     ...Object.entries(LEADS).map(([state, lead]) => having(state).length > 0 && `${lead} ${namesOf(having(state))}.`),
     mayStillAct && "A unit may still carry it out, if it is its safe action.",
@@ -50,7 +50,30 @@ export function outcomeOf(row, answers) {
   return [word, ["overridden", "forged"].includes(command.verdict) ? `No unit acts on it: it is ${command.verdict}.` : receiptsInWords(command)];
 }
 
-export const crewRows = () => allRows().filter(({ command }) => !command || !isForTheMesh(command));
+// A run's head and a console's note command no unit.
+export const isHead = (text) => Boolean(text?.startsWith('{"run":'));
+const isInner = (command) => isForTheMesh(command) || (command.subject === "run" && (isHead(command.text) || command.text === "which run is the last?"));
+
+export const crewRows = () => allRows().filter(({ command }) => !command || !isInner(command));
+
+// Of the commands that a console words for a job.
+export function crewWords(text) {
+  const [, action, start] = text?.match(/^\S+ (\S+)(?: \*=(\d+))?: run \d+ step \d+$/) || [];
+  const [, step, way, other, reason] = text?.match(/^((?:take|offer|accept|release|seize) \S+)(?: (to|from) (\d+))? after \d+(: .*)?$/s) || [];
+  return (action && `${{ "call-off": "call off", run: "test" }[action] || action}${start ? ` after ${start} s` : ""}`)
+    || (step && `${step}${way ? ` ${way} ${nameOf(Number(other))}` : ""}${reason || ""}`) || text;
+}
+
+const yetToSee = ({ command }) => command.receipts.filter(({ state, stands_by: standsBy }) => !standsBy && ["unknown", "delivered"].includes(state));
+
+// A warning of this console's stands until every crew has seen it, or somebody has dismissed it.
+export const isAwaitedWarning = (row) => row.command?.topic === "message" && row.command.subject !== "sector"
+  && row.command.state === "accepted" && !row.isLost && !row.seenAs && yetToSee(row).length > 0;
+
+export function unseenHeadline() {
+  const names = [...new Set(allRows().filter(isAwaitedWarning).flatMap(yetToSee).map(nameThen))];
+  return names.length > 0 && ["wait", "Not seen yet by ", ...factsOf(names)];
+}
 
 // No unit's row tells of these, so they stand until somebody has seen them.
 export const isUnseenLoss = (row, word) => row.seenAs !== word && !(word in TONES)
@@ -67,15 +90,16 @@ export function drawOutcome(row, answers) {
   const { command, press } = row;
   const [word, why] = outcomeOf(row, answers);
   const typed = new URLSearchParams(press?.query).get("targets");
-  const address = command ? addressOf(command)
+  const isOfJob = ["run", "sector"].includes(command?.subject);
+  const address = command ? addressOf(isOfJob ? { ...command, subject: null } : command)
     : [typed && `to ${/^\d+$/.test(typed) ? nameOf(Number(typed)) : typed}`];
   const seen = Object.assign(element("button", "seen quiet", "Dismiss"), { value: keyOf(row) });
   seen.dataset.means = word;
   const mayRetry = word === "unknown" && press && (!command || (row.isLost && command.state !== "accepted"));
   return element("li", "",
-    element("div", "what", element("bdi", "payload", (command || press).text), " ",
+    element("div", "what", element("bdi", "payload", isOfJob ? crewWords(command.text) : (command || press).text), " ",
       element("span", "facts", ...factsOf([...address, timeOf(row)]))),
     element("span", `state ${word === "sent" && command.receipts.length === 0 ? "plain" : TONES[word] || "bad"}`, word),
     element("div", "detail", why, row.refusal ? ` The last try was refused: ${row.refusal}` : ""),
-    element("div", "reason", mayRetry ? retryButton(press) : "", isUnseenLoss(row, word) && answers ? seen : ""));
+    element("div", "reason", mayRetry ? retryButton(press) : "", (isUnseenLoss(row, word) || isAwaitedWarning(row)) && answers ? seen : ""));
 }

@@ -8,7 +8,6 @@ import { Refusal, call, hasLostTime, isOfThisBoot, moment, readingsAt } from "./
 export const NEWEST_SHOWN = 20;
 export const OLDER_SHOWN = 100;
 const LOOKS_PER_TURN = 5;
-const JOB_PATIENCE_MS = 75000; // beyond the console's own wait
 
 let rows = JSON.parse(sessionStorage.getItem("rows")) || [];
 const inFlight = new Set();
@@ -115,17 +114,12 @@ async function post(row, isFirstTry) {
   return null;
 }
 
-// Asks for a job whose commands the console makes. Gives its answer, or throws words for the crew.
-export async function askForJob(path, options) {
+// The options that date a job.
+export async function datedNow() {
   const { clock, ms } = readKeyClock();
   const pressed = moment();
   await readClockIfLost();
-  const query = new URLSearchParams({ ...options, given: readingsAt(pressed), giver: `${clock}.${ms}` });
-  try {
-    return (await call(`${path}?${query}`, { method: "POST" }, JOB_PATIENCE_MS))[0];
-  } catch (error) {
-    throw new Error(error instanceof Refusal ? error.message : "The console did not answer, so it may or may not have gone out.");
-  }
+  return { given: readingsAt(pressed), giver: `${clock}.${ms}` };
 }
 
 // Every press is a new command. Gives the reason if it was refused, and then leaves no row.
@@ -142,6 +136,8 @@ export async function sendNew(query, text) {
 export async function tryAgain(key) {
   const row = rows.find((each) => each.press?.key === key);
   if (row && !inFlight.has(row)) {
+    row.press.isRetried = true;
+    keepRows();
     row.refusal = await post(row, false);
   }
 }

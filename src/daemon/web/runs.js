@@ -1,9 +1,10 @@
 // The plans, and the newest runs with each step at each unit. The console judges all of it.
 
 import { ask } from "./ask.js";
+import { askForJob, dropJobs, lostJobs, onAnswer } from "./jobs.js";
 import { button, byId, call, element, factsOf, onButton, show, timeOfDay } from "./page.js";
 import { nameOf } from "./roster.js";
-import { askForJob, randomWord } from "./rows.js";
+import { randomWord } from "./rows.js";
 import { mayHaveMissed } from "./taps.js";
 
 const PLANS_POLL_MS = 5000;
@@ -18,9 +19,14 @@ let problem = "";
 let redraw = null;
 const busy = new Set();
 const unfolded = new Set();
-let touched = new Set(); // the runs of the last job, whose ends the crew waits to see
+let touched = new Set(JSON.parse(sessionStorage.getItem("touched-runs"))); // the runs of the last job, whose ends the crew waits to see
 
 const newestFirst = (one, other) => other.index - one.index;
+
+function touch(ids) {
+  touched = new Set(ids);
+  sessionStorage.setItem("touched-runs", JSON.stringify(ids));
+}
 
 export async function refreshRuns() {
   if (performance.now() - plansAt > PLANS_POLL_MS) {
@@ -28,8 +34,14 @@ export async function refreshRuns() {
     [plans, fileFault] = await call("v1/plans").then((lines) => [lines, ""], (error) => [[], `No plan can be read: ${error.message}`]);
   }
   const newest = await call("v1/runs?stale");
-  const older = await Promise.all([...touched].filter((id) => !newest.some((run) => run.id === id)).map((id) => call(`v1/runs?stale&id=${id}`)));
+  const lost = lostJobs().filter(({ kind }) => kind === "start").map(({ again }) => again[1].id);
+  const older = await Promise.all([...new Set([...touched, ...lost])].filter((id) => !newest.some((run) => run.id === id)).map((id) => call(`v1/runs?stale&id=${id}`)));
   runs = [...newest, ...older.flat()].sort(newestFirst);
+  const found = lost.filter((id) => runs.some((run) => run.id === id)); // its card tells the rest
+  if (found.length > 0) {
+    touch([...touched, ...found]);
+    dropJobs(({ kind, again }) => kind === "start" && found.includes(again[1].id));
+  }
 }
 
 const stepWords = ({ topic, action, to, start_s: start }) =>
@@ -72,21 +84,26 @@ export function showRuns(status) {
   show("runs", ...shown.map((run) => runCard(run, !status.read_only)));
 }
 
-async function post(pressed, path, options) {
+function take(run) {
+  const answered = [run, ...run.earlier_runs || []];
+  touch(answered.map(({ id }) => id));
+  runs = [...answered, ...runs.filter(({ id }) => !touched.has(id))].sort(newestFirst);
+}
+
+async function post(pressed, ...job) {
   busy.add(pressed);
   problem = "";
   redraw();
-  try {
-    const run = await askForJob(path, options);
-    const answered = [run, ...run.earlier_runs || []];
-    touched = new Set(answered.map(({ id }) => id));
-    runs = [...answered, ...runs.filter(({ id }) => !touched.has(id))].sort(newestFirst);
-  } catch (error) {
-    problem = error.message;
-  }
+  problem = await askForJob(...job);
   plansAt = -Infinity;
   busy.delete(pressed);
   redraw();
+}
+
+// A repeat only finishes it.
+function startRun(pressed, words, options) {
+  const id = randomWord();
+  return post(pressed, "start", words, ["v1/runs", { ...options, id, first_try: true }], ["v1/runs/finish", { id }]);
 }
 
 async function onPlan({ value }) {
@@ -95,11 +112,11 @@ async function onPlan({ value }) {
   redraw();
   const lines = steps.flatMap((step) => ["\n", element("bdi", "detail", `${stepWords(step)}: ${step.units.length} unit${step.units.length === 1 ? "" : "s"}`)]);
   if (!fault && await ask(["Run ", element("bdi", "", value), "?", ...lines], "Run")) {
-    await post(`Run ${value}`, "v1/runs", { plan: value, expect: checksum, id: randomWord(), first_try: true });
+    await startRun(`Run ${value}`, `Run ${value}`, { plan: value, expect: checksum });
   }
 }
 
-export const startTest = (test) => busy.has("Test") || post("Test", "v1/runs", { test, id: randomWord(), first_try: true });
+export const startTest = (test) => busy.has("Test") || startRun("Test", `Test ${test}`, { test });
 
 async function onRun({ value, dataset: { means } }, tap) {
   const run = runs.find(({ id }) => id === Number(value));
@@ -108,12 +125,13 @@ async function onRun({ value, dataset: { means } }, tap) {
     unfolded[unfolded.has(run.id) ? "delete" : "add"](run.id);
     redraw();
   } else if ((isCallOff && !mayHaveMissed(tap)) || await ask([`${means} `, element("bdi", "", run.name), "?"], means)) {
-    await post(`${means} ${value}`, `v1/runs/${isCallOff ? "call-off" : "finish"}`, { id: value });
+    await post(`${means} ${value}`, "run", `${means} ${run.name}`, [`v1/runs/${isCallOff ? "call-off" : "finish"}`, { id: value }]);
   }
 }
 
 export function startRuns(draw) {
   redraw = draw;
+  ["start", "run"].forEach((kind) => onAnswer(kind, take));
   onButton("plan-buttons", onPlan);
   onButton("runs", onRun);
 }

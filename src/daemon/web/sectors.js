@@ -1,8 +1,8 @@
 // Who holds each sector, and the steps that this console can take.
 
 import { ask } from "./ask.js";
+import { askForJob } from "./jobs.js";
 import { button, byId, call, capital, element, factsOf, onButton, show } from "./page.js";
-import { askForJob } from "./rows.js";
 
 let sectors = [];
 let own = []; // the names of those that this console held when it last could tell
@@ -50,8 +50,7 @@ async function change(step, sector, after) {
   }
   awaited.add(sector);
   redraw();
-  problem = await askForJob("v1/sectors", { step, sector, ...(after && { after }), ...(field && { [field[0]]: answer }) })
-    .then(() => "", (error) => error.message);
+  problem = await askForJob("sector", `${capital(step)} ${sector}`, ["v1/sectors", { step, sector, ...(after && { after }), ...(field && { [field[0]]: answer }) }]);
   await refreshSectors();
   awaited.delete(sector);
   redraw();

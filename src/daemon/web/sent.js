@@ -68,7 +68,7 @@ function reasonFor({ command, obstacle, isLost }, pause) {
 export const isForTheMesh = (command) => atob(command.payload_base64).startsWith("\xff\x00order\xe7");
 
 // A console that has lost the first try knows only the retry's time.
-export const timeOf = ({ command, press }) => timeOfDay((command?.repeat && press?.time) || command?.time || press?.time);
+export const timeOf = ({ command, press }) => timeOfDay(((command?.repeat || press?.isRetried) && press?.time) || command?.time || press?.time);
 
 function factsOfCommand({ command, press }) {
   return [

@@ -5,22 +5,46 @@ import { sendNew } from "./rows.js";
 
 const RING_GAP_MS = 1500;
 const RING_S = 0.5;
+const SEEN_KEPT = 512;
 
 let warnings = []; // the urgent first, and then the newest
 let isWhole = true;
+let self = null;
 let audio = null; // a browser allows none before the first tap
 let rungAt = -Infinity;
 
+const seenHere = () => localStorage.getItem("seen-warnings")?.split(",") || [];
+const reportSeen = (cursor) => call(`v1/log/${cursor}/done?stale`, { method: "POST" });
+
+async function markSeen(cursor) {
+  await reportSeen(cursor);
+  localStorage.setItem("seen-warnings", [...seenHere(), `${self} ${cursor}`].slice(-SEEN_KEPT).join());
+  await refreshWarnings();
+}
+
 // A console that cannot vouch for an empty list refuses it.
-export async function refreshWarnings() {
+async function readWarnings() {
   try {
-    warnings = await call("v1/warnings");
-    isWhole = warnings.every(({ whole }) => whole);
+    const lines = await call("v1/warnings");
+    isWhole = lines.every(({ whole }) => whole);
+    return lines;
   } catch (error) {
     isWhole = false;
-    warnings = error instanceof Refusal ? await call("v1/warnings?stale") : await Promise.reject(error);
+    return error instanceof Refusal ? call("v1/warnings?stale") : Promise.reject(error);
   }
+}
+
+// A console that was emptied has forgotten what its crew saw, and this browser tells it again.
+export async function refreshWarnings(status) {
+  self = status?.node ?? self;
+  const lines = await readWarnings();
+  const seen = new Set(seenHere());
+  warnings = lines.filter(({ cursor }) => !seen.has(`${self} ${cursor}`));
   ring(); // a hidden tab's repeating timers may run only once a minute
+  const forgotten = lines.find((line) => !warnings.includes(line));
+  if (forgotten && !status?.read_only) {
+    await reportSeen(forgotten.cursor);
+  }
 }
 
 export const warningDoubt = () => !isWhole && ["wait", "Warnings may be missing here"];
@@ -53,8 +77,7 @@ function ring() {
 export function startWarnings(redraw) {
   document.addEventListener("click", ({ isTrusted }) => isTrusted && (audio = audio || new AudioContext()).resume(), { capture: true });
   setInterval(ring, RING_S * 1000);
-  onButton("warning-rows", ({ value }) => call(`v1/log/${value}/done?stale`, { method: "POST" }).then(refreshWarnings)
-    .then(() => show("seen-problem"), (error) => show("seen-problem", error.message)).then(redraw));
+  onButton("warning-rows", ({ value }) => markSeen(value).then(() => show("seen-problem"), (error) => show("seen-problem", error.message)).then(redraw));
   byId("warn").addEventListener("submit", async (event) => {
     event.preventDefault();
     const typed = byId("warn-text").value;
