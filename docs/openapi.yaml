@@ -695,18 +695,19 @@ components:
               name: {type: string, nullable: true}
               state: {$ref: "#/components/schemas/StepState"}
               reason: {type: string, nullable: true}
-              done_by: {type: string, nullable: true, description: When this console learnt that it was done.}
+              done_by: {type: string, nullable: true, description: "When this console learnt that it was done, unless that was before it restarted."}
     StepState: {type: string, enum: [not sent, failed, disputed, overtaken, no word, no report, waiting, called off, done], description: "Gravest first. A step has the gravest of its units'."}
 
     Sector:
       type: object
-      required: [sector, holder, offered_to, seized_from, index, summary]
+      required: [sector, holder, offered_to, seized_from, index, settling, summary]
       properties:
         sector: {type: string}
         holder: {type: integer, nullable: true}
         offered_to: {type: integer, nullable: true}
         seized_from: {type: integer, nullable: true}
         index: {type: integer, format: int64, description: That of its last step.}
+        settling: {type: boolean, description: "A console that has lost it by a seizure may not know yet, so do not fly. `take`, `accept` and `seize` wait that out."}
         summary: {type: string}
 
     Receipt:

@@ -21,7 +21,8 @@ struct SectorOptions {
 };
 
 std::string words_of(const nlohmann::json& sector) {
-    return fmt::format("{} {}.\n", sector.value("sector", ""), sector.value("summary", ""));
+    return fmt::format("{} {}.{}\n", sector.value("sector", ""), sector.value("summary", ""),
+                       sector.value("settling", false) ? " It is settling: do not fly yet." : "");
 }
 
 ExitCode sector(const SectorOptions& options, Output& output) {

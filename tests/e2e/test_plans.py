@@ -41,6 +41,15 @@ def test_one_command_previews_a_plan_sends_it_and_tables_each_unit(site, cli):
     assert again["index"] == run["index"] and base.status()["delivered"] == 4
 
 
+def test_a_restart_does_not_redate_a_runs_reports(site, cli):
+    base = site.consoles[0]
+    site.plans.write_text("plan,to,action,start_s\nshut,zone:town,close,\n")
+    cli("run", "shut", "--data", base.data, "--timeout", PATIENCE_S)
+    base.stop()
+    base.start()
+    assert [unit["done_by"] for unit in await_run(base, "done")["steps"][0]["units"]] == [None, None]
+
+
 def test_a_call_off_stops_the_sirens_and_moves_no_gate(site, cli):
     base, truck = site.consoles
     base.send("open", targets="gate-5", wait="confirmed")

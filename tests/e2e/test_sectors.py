@@ -114,6 +114,40 @@ def test_a_lost_trucks_sector_is_seized_and_it_learns_so_on_its_return(trucks, c
     assert [entry["topic"] for entry in lost.call("GET", "/v1/inbox").lines[:-1]] == ["message"]
 
 
+@pytest.mark.parametrize("way", ["command line", "python", "page"])
+def test_a_seizure_waits_until_the_lost_truck_would_know_of_its_cut(trucks, cli, client, request, way):  # noqa: F811
+    lost, second, _ = trucks
+    second.log(step(lost, "take").json["index"])
+    lost.kill()
+    if way == "command line":
+        cli("sector", "seize", "sector-3", "--reason", "burnt", "--data", second.data, "--timeout", PATIENCE_S)
+    elif way == "python":
+        client.Node(second.data).sector("seize", "sector-3", reason="burnt")
+    else:
+        browser = request.getfixturevalue("browser")
+        open_board(browser, second)
+        press(browser, "#show-crews")
+        press(browser, "#sector-rows [data-means^=seize]")
+        browser.execute_script("document.getElementById('answer').value = 'burnt'")
+        press(browser, "#yes")
+        await_text(browser, "#sector-rows .state", "yours")
+    sector = second.call("GET", "/v1/sectors").json
+    assert sector["holder"] == second.id and not sector["settling"]
+    assert second.log(1, start=sector["index"])[0]["age_max_s"] >= 15
+
+
+def test_no_step_gets_round_a_seizure_that_is_settling(trucks, cli):
+    lost, second, third = trucks
+    second.log(step(lost, "take").json["index"])
+    lost.kill()
+    seizure = second.send("seize sector-3 from 1 after 1: burnt", subject="sector", require_proof="true",
+                          wait="delivered")["index"]
+    assert step(second, "release").status == 200
+    catch_up(third, second)
+    assert step(third, "take").json["holder"] == third.id
+    assert third.log(1, start=seizure)[0]["age_max_s"] >= 15
+
+
 def test_a_seizure_takes_only_from_the_holder_that_its_crew_saw(trucks, cli, client):  # noqa: F811
     lost, first, second = trucks
     first.log(step(lost, "take").json["index"])

@@ -63,6 +63,15 @@ def test_an_offer_and_a_seizure_are_warnings_and_an_accept_counts_as_seen(trucks
     eventually(lambda: warnings(second) == ["Seizure of sector-3 (no answer): see the sectors"])
 
 
+def test_an_offer_that_was_withdrawn_is_no_warning(trucks):  # noqa: F811
+    first, second, _ = trucks
+    step(first, "take")
+    second.log(step(first, "offer", to=second.id).json["index"])
+    assert warnings(second) == ["Offer of sector-3: see the sectors"]
+    second.log(step(first, "take").json["index"])
+    assert warnings(second) == []
+
+
 def test_a_step_that_counted_for_nothing_is_no_warning_and_one_that_did_hides_no_crews(trucks, cli):  # noqa: F811
     first, second, _ = trucks
     first.log(step(second, "take").json["index"])

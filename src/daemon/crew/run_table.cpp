@@ -67,9 +67,10 @@ Duration start_of(const Entry& entry) {
 void RunTable::Cell::learn(ReceiptState news, const std::string& its_reason) {
     receipt = std::max(receipt, news);
     reason = reason.empty() ? its_reason : reason;
-    if (receipt == ReceiptState::done && !heard) {
+    if (receipt == ReceiptState::done && was_open && !heard) {
         heard = std::chrono::floor<DayTime::duration>(std::chrono::system_clock::now());
     }
+    was_open = was_open || receipt < ReceiptState::done;
 }
 
 RunTable::Cells& RunTable::cells_of(const Entry& entry) {
@@ -85,7 +86,7 @@ RunTable::Cells& RunTable::cells_of(const Entry& entry) {
     const RosterLog& roster = host_.node().roster();
     for (const NodeId unit : entry.zone ? roster.members(entry) : entry.targets) {
         if (owes_report(entry, unit, roster.label_at(unit, entry.index).kind)) {
-            known->second[unit] = {};
+            known->second[unit] = {.was_open = entry.index > logged_before_};
         }
     }
     return known->second;

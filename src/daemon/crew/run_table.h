@@ -33,6 +33,7 @@ private:
         ReceiptState receipt = ReceiptState::unknown;
         std::string reason;
         std::optional<DayTime> heard;  // of its outcome
+        bool was_open = false;  // in this boot. An outcome that was there at the first look has no time
 
         void learn(ReceiptState news, const std::string& its_reason);
     };
@@ -50,6 +51,7 @@ private:
 
     NodeHost& host_;
     const Logbook& logbook_;
+    LogIndex logged_before_ = host_.delivered();  // this boot
     std::map<LogHash, Cells> known_;
     std::deque<LogHash> oldest_first_;
 };

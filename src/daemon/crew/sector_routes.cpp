@@ -7,6 +7,7 @@
 
 #include "core/base/require.h"
 #include "core/base/short_text.h"
+#include "daemon/api/command_goal.h"
 #include "daemon/api/documents.h"
 #include "daemon/api/query_options.h"
 #include "daemon/api/target_words.h"
@@ -16,6 +17,8 @@ namespace emberline {
 namespace {
 
 constexpr std::size_t reason_bytes_max = 200;
+constexpr std::chrono::seconds cut_noticed_within{15};  // on the node's clock
+constexpr std::chrono::milliseconds settling_gap{100};
 
 SectorStep read_step(const QueryOptions& options, const NodeHost& host) {
     const std::optional<std::size_t> verb = options.choice("step", sector_verb_names);
@@ -53,11 +56,42 @@ SectorRoutes::SectorRoutes(NodeHost& host, const Errands& errands)
       errands_(errands),
       reader_(
           host, {{.subject = std::string{sector_subject}}},
-          [this](LogIndex incident) { sectors_ = Sectors{incident}; },
+          [this](LogIndex incident) {
+              sectors_ = Sectors{incident};
+              seizures_.clear();
+          },
           [this](const Entry& entry) {
-              sectors_.add(entry);
+              add(entry);
               return true;
           }) {}
+
+void SectorRoutes::add(const Entry& entry) {
+    sectors_.add(entry);
+    const std::optional<SectorStep> step = sector_step_in(entry);
+    if (step && step->verb == SectorVerb::seize && !sectors_.has_dropped(entry.index) &&
+        step->other != no_node && step->other != host_.config().id) {
+        seizures_[step->sector][step->other] = {entry, std::nullopt};
+    }
+}
+
+// A cut that kept the entry from it began before the entry came here, or at about that time.
+bool SectorRoutes::is_settling(const std::string& name, Instant now) {
+    const auto found = seizures_.find(name);
+    if (found == seizures_.end()) {
+        return false;
+    }
+    for (auto& [loser, seizure] : found->second) {
+        seizure.first_look = seizure.first_look.value_or(now);
+    }
+    std::erase_if(found->second, [&](const auto& each) {
+        const auto& [loser, seizure] = each;
+        const ReceiptState receipt = host_.node().fate_of(seizure.entry, loser).receipt;
+        return receipt == ReceiptState::delivered || receipt == ReceiptState::done ||
+               now - seizure.first_look.value() >= cut_noticed_within ||
+               host_.freshness(now, seizure.entry).since_stamp >= host_.pace().real(2 * cut_noticed_within);
+    });
+    return !found->second.empty();
+}
 
 void SectorRoutes::with_sectors(const ExchangePointer& exchange, LogIndex index, Doubt allowed,
                                 std::function<void(Node&, Instant)> then) {
@@ -73,13 +107,14 @@ void SectorRoutes::read(const ExchangePointer& exchange,
     });
 }
 
-std::string SectorRoutes::line_of(const std::string& name) const {
+std::string SectorRoutes::line_of(const std::string& name, Instant now) {
     const Sector sector = sectors_.find(name);
     return to_line({{"sector", printable(name)},
                     {"holder", id_or_null(sector.holder)},
                     {"offered_to", id_or_null(sector.offered_to)},
                     {"seized_from", id_or_null(sector.seized_from)},
                     {"index", sector.index},
+                    {"settling", is_settling(name, now)},
                     {"summary", printable(sector.in_words(host_.node().roster().directory()))}});
 }
 
@@ -92,10 +127,10 @@ HttpResponse SectorRoutes::refusal(const std::string& name, std::string_view why
 
 void SectorRoutes::list(const HttpRequest& request, const ExchangePointer& exchange) {
     const Doubt allowed = QueryOptions{request, {"stale"}}.flag("stale") ? Doubt::behind : Doubt::none;
-    with_sectors(exchange, 0, allowed, [this, exchange](Node&, Instant) {
+    with_sectors(exchange, 0, allowed, [this, exchange](Node&, Instant now) {
         std::string lines;
         for (const std::string& name : sectors_.all() | std::views::keys) {
-            lines += line_of(name);
+            lines += line_of(name, now);
         }
         exchange->reply({.content_type = json_lines_type, .body = lines});
     });
@@ -105,6 +140,9 @@ void SectorRoutes::change(const HttpRequest& request, const ExchangePointer& exc
     const QueryOptions options{request,
                                {"step", "sector", "to", "reason", "after", "given", "giver", "timeout_s"}};
     const std::optional<LogIndex> shown = options.whole_number("after", 0);
+    const WallTime deadline =
+        WallClock::now() +
+        options.seconds("timeout_s", patience_max).value_or(host_.pace().real(patience_default));
     with_sectors(exchange, 0, Doubt::none, [=, this, asked = read_step(options, host_)](Node&, Instant) {
         const Sector sector = sectors_.find(asked.sector);
         SectorStep step = asked;
@@ -121,13 +159,14 @@ void SectorRoutes::change(const HttpRequest& request, const ExchangePointer& exc
         } else if (!sector.allows(step, host_.config().id)) {
             exchange->reply(refusal(step.sector, "this console cannot do that"));
         } else {
-            send(request, exchange, step);
+            send(request, exchange, step, deadline);
         }
     });
 }
 
 // It is also a message to the other console, whose crew must hear of it.
-void SectorRoutes::send(const HttpRequest& request, const ExchangePointer& exchange, const SectorStep& step) {
+void SectorRoutes::send(const HttpRequest& request, const ExchangePointer& exchange, const SectorStep& step,
+                        WallTime deadline) {
     Errand errand{step.text(), {{"subject", std::string{sector_subject}}}, true};
     if (host_.node().consoles().contains(step.other)) {
         errand.options.insert({{"targets", std::to_string(fmt::underlying(step.other))},
@@ -139,14 +178,28 @@ void SectorRoutes::send(const HttpRequest& request, const ExchangePointer& excha
             return exchange->reply(end.refusal.value_or(
                 error_response(HttpStatus::timed_out, "timed_out", "this console's log lacks the step yet")));
         }
-        with_sectors(exchange, end.index, Doubt::behind, [=, this](Node& node, Instant now) {
-            if (offer > 0) {
-                node.report_outcome(now, offer, Outcome::done);  // its crew has seen it
-            }
-            exchange->reply(sectors_.find(step.sector).is_as_asked(step, host_.config().id)
-                                ? HttpResponse{.body = line_of(step.sector)}
-                                : refusal(step.sector, "another step came first"));
-        });
+        if (offer > 0) {  // its crew has seen it
+            host_.soon([offer](Node& node, Instant now) { node.report_outcome(now, offer, Outcome::done); });
+        }
+        answer(exchange, step, end.index, deadline);
+    });
+}
+
+void SectorRoutes::answer(const ExchangePointer& exchange, const SectorStep& step, LogIndex index,
+                          WallTime deadline) {
+    with_sectors(exchange, index, Doubt::behind, [=, this](Node&, Instant now) {
+        const bool gives_up = step.verb == SectorVerb::offer || step.verb == SectorVerb::release;
+        if (!sectors_.find(step.sector).is_as_asked(step, host_.config().id)) {
+            exchange->reply(refusal(step.sector, "another step came first"));
+        } else if (gives_up || !is_settling(step.sector, now)) {
+            exchange->reply({.body = line_of(step.sector, now)});
+        } else if (WallClock::now() >= deadline) {
+            exchange->reply(error_response(
+                HttpStatus::timed_out, "timed_out",
+                "it is seized, but its former holder may not know yet, so do not fly; ask again"));
+        } else {
+            exchange->after(settling_gap, [=, this] { answer(exchange, step, index, deadline); });
+        }
     });
 }
 

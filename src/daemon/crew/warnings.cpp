@@ -26,6 +26,13 @@ std::string words_of(const Entry& entry) {
                          : fmt::format("Seizure of {} ({}): see the sectors", step->sector, step->reason));
 }
 
+// A step that counted for nothing warns of nothing, and nor does an offer that can no longer be accepted.
+bool is_void(const Entry& entry, const Sectors& sectors) {
+    const std::optional<SectorStep> step = sector_step_in(entry);
+    return sectors.has_dropped(entry.index) ||
+           (step && step->verb == SectorVerb::offer && sectors.find(step->sector).index > entry.index);
+}
+
 }  // namespace
 
 Warnings::Warnings(NodeHost& host, SectorRoutes& sectors)
@@ -65,13 +72,12 @@ void Warnings::list(const HttpRequest& request, const ExchangePointer& exchange)
     });
 }
 
-// A step that counted for nothing warns of nothing. The urgent come first, since the banner has room for one.
+// The urgent come first, since the banner has room for one.
 std::string Warnings::lines(const Sectors* sectors, Doubt doubt, Node& node, Instant now) const {
     std::string urgent;
     std::string routine;
     for (const Entry& entry : messages_) {
-        if (!node.reported_outcome(entry.index) &&
-            (sectors == nullptr || !sectors->has_dropped(entry.index))) {
+        if (!node.reported_outcome(entry.index) && (sectors == nullptr || !is_void(entry, *sectors))) {
             (entry.urgent ? urgent : routine) +=
                 to_line({{"cursor", cursor_text({host_.config().mesh, entry.index, entry.hash})},
                          {"console", entry.console},

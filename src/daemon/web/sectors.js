@@ -29,7 +29,8 @@ function stepsFor({ holder, offered_to: offered }) {
 }
 
 export function showSectors(status, isInTouch) {
-  const badge = () => element("span", `state ${isInTouch ? "active" : "wait"}`, isInTouch ? "yours" : "unconfirmed");
+  const badge = ({ settling }) => element("span", `state ${isInTouch && !settling ? "active" : "wait"}`,
+    (!isInTouch && "unconfirmed") || (settling ? "settling: do not fly yet" : "yours"));
   const control = (sector, step) => Object.assign(
     button("quiet", sector.sector, `${step} ${sector.index}`, step === "take" && sector.holder ? "Keep" : capital(step)), { disabled: awaited.has(sector.sector) });
   byId("new-sector").hidden = status.read_only;
@@ -37,7 +38,7 @@ export function showSectors(status, isInTouch) {
   show("sector-problem", awaited.size > 0 ? "It is not decided yet…" : problem || doubt);
   show("sector-rows", ...sectors.map((sector) => element("li", "",
     element("div", "text", element("bdi", "name", sector.sector), " ", element("bdi", "", sector.summary),
-      sector.holder === self ? badge() : ""),
+      sector.holder === self ? badge(sector) : ""),
     element("div", "buttons", ...(status.read_only ? [] : stepsFor(sector).map((step) => control(sector, step)))))));
 }
 

@@ -184,7 +184,8 @@ class Crews:
             return None
         self._field.note("sectors", node=console, rows=[
             {key: row.get(key) for key in ("sector", "holder", "offered_to", "index")} for row in reply.lines])
-        return reply.lines
+        # Each console has its own word on whether a seizure has settled.
+        return [{key: value for key, value in row.items() if key != "settling"} for row in reply.lines]
 
     async def fly(self, console: int, sector: str, crews: list[int]) -> None:
         """It keeps the manual's rules for flying. But it is impatient, and may change its mind after no answer."""
