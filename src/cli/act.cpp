@@ -98,8 +98,7 @@ void await_command(const NodeTarget& node, const act::Topic& topic, const std::s
     }
 }
 
-[[noreturn]] void run_act(const ActOptions& options, Output& output) {
-    std::ignore = std::signal(SIGPIPE, SIG_IGN);
+act::Topic topic_of(const ActOptions& options) {
     act::Topic topic = act::Topic::declare(options.topic, options.actions, options.safe);
     topic.once = options.once;
     topic.within_s = options.within_s;
@@ -107,6 +106,12 @@ void await_command(const NodeTarget& node, const act::Topic& topic, const std::s
     if (options.once && options.sense) {
         throw InputError("--sense gives a position, and with --once there is none");
     }
+    return topic;
+}
+
+[[noreturn]] void run_act(const ActOptions& options, Output& output) {
+    std::ignore = std::signal(SIGPIPE, SIG_IGN);
+    const act::Topic topic = topic_of(options);
     const std::filesystem::path path = state_folder(options);
     options.node.require_as_lasting(path, "what this has done, and it would do that again");
     act::StateFolder folder{path, topic.name};

@@ -16,10 +16,14 @@ bool meet(const std::set<NodeId>& some, const std::set<NodeId>& others) {
     return std::ranges::find_first_of(some, others) != some.end();
 }
 
-std::set<NodeId> awaited_by(const CommandUpdate& told) {
+std::set<NodeId> awaited_by(const CommandUpdate& told, const Entry& entry) {
     std::set<NodeId> awaited;
     for (const Receipt& receipt : told.receipts) {
-        if (receipt.state != ReceiptState::cancelled) {
+        // A unit has the last word on its safe action.
+        const bool has_acted = receipt.state == ReceiptState::done &&
+                               is_superseded_at(entry, receipt.target) &&
+                               may_be_safe(entry.topic, entry.payload);
+        if (receipt.state != ReceiptState::cancelled && !has_acted) {
             awaited.insert(receipt.target);
         }
     }
@@ -165,13 +169,7 @@ void RosterCheck::check_senders() const {
             continue;
         }
         const Meaning& meaning = log_.at(index);
-        std::set<NodeId> awaited = awaited_by(told);
-        for (const Receipt& receipt : told.receipts) {  // a unit has the last word on its safe action
-            if (receipt.state == ReceiptState::done && is_superseded_at(meaning.entry, receipt.target) &&
-                may_be_safe(meaning.entry.topic, meaning.entry.payload)) {
-                awaited.erase(receipt.target);
-            }
-        }
+        const std::set<NodeId> awaited = awaited_by(told, meaning.entry);
         const std::set<NodeId> standing = standing_at(meaning.targets, meaning.entry);
         require(awaited == standing || (told.may_be_superseded && std::ranges::includes(awaited, standing)) ||
                     told.verdict == Verdict::forged,

@@ -57,7 +57,7 @@ private:
     };
 
     [[nodiscard]] std::unique_ptr<Reading> begin_reading(Node& node, NodeId unit, IndexRange range) const;
-    [[nodiscard]] EntrySearch::Progress advance(Node& node, Instant now, Reading& reading);
+    [[nodiscard]] EntrySearch::Progress advance(Node& node, Instant now, Reading& under_way);
 
     std::size_t entries_max_;
     Pace pace_;

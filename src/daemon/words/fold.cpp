@@ -13,6 +13,8 @@ namespace {
 
 using Kind = Directive::Kind;
 
+constexpr double never_s = std::numeric_limits<double>::infinity();
+
 bool is_due(const Directive& command) {
     return command.start == Start::due || command.worth == Worth::done;
 }
@@ -93,8 +95,8 @@ public:
 
     [[nodiscard]] Bearing bearing_of(const Directive& command) const {
         const bool is_unsafe = command.kind == Kind::unsafe;
-        if (is_unsafe && command.start_s && command.worth != Worth::done && replacing_s_ &&
-            (!is_due(command) || starts_after(command, *replacing_s_))) {
+        if (is_unsafe && command.start_s && command.worth != Worth::done && replacing_s_ < never_s &&
+            (!is_due(command) || starts_after(command, replacing_s_))) {
             return Bearing::replaced;
         }
         if (are_events_ && is_unsafe && may_be_done(command)) {
@@ -139,7 +141,7 @@ private:
     bool may_be_done_ = false;
     bool has_stop_ = false;
     bool bars_unsafe_ = false;
-    std::optional<double> replacing_s_;  // the earliest stamp of one that replaces a waiting unsafe one
+    double replacing_s_ = never_s;  // the earliest stamp of one that replaces a waiting unsafe one
 };
 
 }  // namespace
