@@ -20,4 +20,16 @@ A command's rivals are all that were stamped since it was given, which may be th
 
 The tester's relays took over 60 s and 165 MB. They now take under a second and 4 MB, with a cut and with an undated command.
 
+`bench/turns.py` ends a log of a million commands to a zone with an undated one to 256 units, on a roster of 3,000. These are from one run at -O1, on a machine with twice as much work as cores. The turn is processor time.
+
+| job | takes | longest turn | memory |
+| --- | --- | --- | --- |
+| a gate reads the late command | 22 s | 64 ms | 29 MB |
+| a console does | 23 s | 61 ms | 34 MB |
+| either reads it again | 0.0 s | 1 ms | the same |
+| 1,000 entries of a queue of 300 | 3 to 4 s | 42 ms | the same |
+| the table of units | 13 s | 43 ms | 36 MB |
+
+With 100,000 entries, before a zone was looked up once and the table's search was sliced, the late command took 7 and 13 s, and the table had a turn of 127 ms.
+
 **Cost.** A unit's reader waits for the walk, since its commands come in order. A sender hears of a late command's index only after it.

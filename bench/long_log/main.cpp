@@ -30,6 +30,7 @@ struct Options {
     std::filesystem::path folder;
     LogIndex entries = incident_entries;
     std::optional<std::filesystem::path> bundle;
+    bool ends_with_late_list = false;
 };
 
 NodeConfig relay_config() {
@@ -46,6 +47,23 @@ void address(Entry& entry, const Directory& directory, Random& random) {
         entry.zone = ZoneAddress{unit.zones.front(), 1};
     } else if (lot == 251) {
         entry.subject = fmt::format("sector-{}", random.below(subjects));
+    }
+}
+
+// A queue of commands to the zone north, and then one with no start to 256 units that it lacks.
+void address_for_late_list(Entry& entry, LogIndex index, LogIndex last) {
+    constexpr LogIndex queue = 300;
+    constexpr std::size_t first_target = 3;
+    const Stamp given = static_cast<Stamp>(index - std::min(index, queue)) * stamps_per_entry;
+    entry.stamp = static_cast<Stamp>(index) * stamps_per_entry;
+    entry.topic = gate_topic;
+    entry.span = Span{index < last ? std::optional{given} : std::nullopt, given};
+    if (index < last) {
+        entry.zone = ZoneAddress{"north", 1};
+        entry.giver = Giver{.name = 1, .count = static_cast<std::uint32_t>(index)};
+    }
+    for (std::size_t unit = 0; index == last && unit < targets_max; ++unit) {
+        entry.targets.push_back(static_cast<NodeId>(first_target + unit));
     }
 }
 
@@ -86,7 +104,9 @@ ExitCode fill(const Options& options, Output& output) {
         Entry entry{.payload = Bytes(payload_bytes)};
         std::ranges::generate(entry.payload, [&] { return static_cast<std::uint8_t>(random.next()); });
         entry.retry_tag = packed(shortened({.hash = random.next(), .is_checked = true}));
-        if (!config.directory.units.empty()) {
+        if (options.ends_with_late_list) {
+            address_for_late_list(entry, index, options.entries);
+        } else if (!config.directory.units.empty()) {
             address(entry, config.directory, random);
         }
         Draft draft = seal(entry);
@@ -150,6 +170,8 @@ void add_commands(Command program) {
     filler.option("--entries", options.entries, "The log's length");
     filler.option("--bundle", options.bundle,
                   "Fill this console's log instead, with commands to its named units");
+    filler.flag("--late-list", options.ends_with_late_list,
+                "Send all to one zone, and the last undated to a list");
     filler.on_run([&options](Output& output) { return fill(options, output); });
 
     Command restarter = program.subcommand(

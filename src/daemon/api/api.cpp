@@ -148,10 +148,11 @@ void Api::handle(const HttpRequest& request, const ExchangePointer& exchange) {
         if (answer) {
             return exchange->reply(std::move(*answer));
         }
-        const bool serves = request.path == "/v1/inbox" && request.query.contains("serves");
-        exchange->claim = is_read_only(request, tokens_) ? Claim::read_token
-                          : serves                       ? Claim::actuator
-                                                         : Claim::full_token;
+        if (is_read_only(request, tokens_)) {
+            exchange->claim = Claim::read_token;
+        } else if (request.path == "/v1/inbox" && request.query.contains("serves")) {
+            exchange->claim = Claim::actuator;
+        }
         route(request, exchange);
     });
 }

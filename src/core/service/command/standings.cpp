@@ -52,7 +52,10 @@ bool Standings::still_holds(StandingSearch::Basis basis) const {
 StandingSearch Standings::search_for(const Entry& entry) {
     const auto recall = [this](const Entry& rival) {
         const auto* const kept = fates_.find({rival.index, rival.hash});
-        UnitFates fates = kept != nullptr ? kept->first : UnitFates{};
+        if (kept == nullptr) {
+            return UnitFates{};
+        }
+        UnitFates fates = kept->first;
         if (!fates.unsure.empty() && !still_holds(kept->second)) {
             fates.unsure = {};
         }

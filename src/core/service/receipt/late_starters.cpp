@@ -21,13 +21,17 @@ std::optional<ReceiptRequest> skipped_commands(NodeId unit, LogIndex last, Log& 
     }
     ReceiptRequest newest;
     for (const LogIndex index : search.found()) {
-        const std::optional<Entry> entry = read(index);
+        std::optional<Entry> entry = log.entry(index);
+        const NameCode topic = entry && entry->span ? code_of(entry->topic) : 0;
+        if (entry &&
+            (std::ranges::count(newest, topic, &OpenReceipt::topic) > 0 || newest.size() == topics_max)) {
+            continue;  // with no search for its rivals
+        }
+        entry = read(index);
         if (!entry) {
             return std::nullopt;
         }
-        const NameCode topic = entry->span ? code_of(entry->topic) : 0;
-        if (entry->verdict == Verdict::applies && !is_superseded_at(*entry, unit) &&
-            std::ranges::count(newest, topic, &OpenReceipt::topic) == 0 && newest.size() < topics_max) {
+        if (entry->verdict == Verdict::applies && !is_superseded_at(*entry, unit)) {
             newest.push_back({.target = unit, .index = index, .topic = topic});
         }
     }

@@ -73,6 +73,20 @@ TEST(Zone, TheMembersAreNotAskedWhileTheyWaitTheirTurns) {
     EXPECT_EQ(open_receipts(rig.console->book()).front().spread, wave_wait_max);
 }
 
+TEST(Zone, ALargeZoneThatIsOffLeavesABoundedListThatStillHasEachTarget) {
+    ConsoleRig rig;
+    rig.admit();
+    for (int count = 0; count < 40; ++count) {
+        rig.submit(to_north(lasting("open"), 3000));
+        rig.deliver(rig.stamp_entry());
+    }
+    rig.submit(urgent("close", {NodeId{4000}}));
+    rig.deliver(rig.stamp_entry());
+    const ReceiptRequest open = open_receipts(rig.console->book());
+    EXPECT_LT(open.size(), 50'000U);
+    EXPECT_EQ(open.back().target, NodeId{4000});
+}
+
 TEST(Zone, TheLongestCommandThatAConsoleTakesFitsAMessageWithItsSignature) {
     constexpr std::size_t signature_bytes = 64;
     std::vector<NodeId> eight(few_targets_max);
