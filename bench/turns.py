@@ -3,7 +3,7 @@
 
 example: bench/turns.py --entries 1000000
 
-Real nodes with a roster of 3,000 get a made-up log of commands to a zone. While each job runs, a client keeps asking for
+Real nodes with a roster of 3,000 get a made-up log of commands to a zone. While each job runs, a client asks for
 the page, and takes the processor time that the thread spent before each answer. So a busy machine adds nothing.
 """
 
