@@ -19,5 +19,5 @@ The log then refuses a late step behind a later command, a call-off or its own f
 ## What it costs
 
 - A repeat cannot start a run, since with no head nothing tells when the first try was given.
-- The console reports on each head, which takes one of the 256 outcomes that it keeps. After 256 runs of plans from one console, a warning that it had seen rings again. Tests come in hundreds, and undo nothing, so their heads name no target.
+- The console reports on each head. I first let those reports take any of the 256 outcomes that it keeps, and [a tester showed the harm](bugs/heads-pushed-out-a-seen-warning.md). Tests come in hundreds, and undo nothing, so their heads name no target.
 - A step can be in the log twice. The table takes, for each unit, the try that stands there.

@@ -1,15 +1,13 @@
 #include "table/csv_reader.h"
 
 #include <fmt/format.h>
-#include <utf8proc.h>
 
 #include <algorithm>
 #include <boost/algorithm/string/predicate.hpp>
-#include <boost/locale/encoding_utf.hpp>
+#include <cctype>
 #include <ranges>
 
 #include "core/base/require.h"
-#include "core/base/short_text.h"
 #include "table/spelled_number.h"
 #include "table/text.h"
 
@@ -18,14 +16,13 @@ namespace {
 
 constexpr std::size_t title_rows_max = 50;  // a screenful of notes above the header
 
-// Of any script, so that "start (мин)" does not pass for "start".
-std::u32string letters_and_digits(std::string_view name) {
-    std::u32string result = boost::locale::conv::utf_to_utf<char32_t>(plain_name(name));
-    std::erase_if(result, [](char32_t each) {
-        const utf8proc_category_t category = utf8proc_category(static_cast<utf8proc_int32_t>(each));
-        return (category < UTF8PROC_CATEGORY_LU || category > UTF8PROC_CATEGORY_LO) &&
-               category != UTF8PROC_CATEGORY_ND;
-    });
+std::string letters_and_digits(std::string_view name) {
+    std::string result;
+    for (const char each : name) {
+        if (const auto byte = static_cast<unsigned char>(each); std::isalnum(byte) != 0) {
+            result += static_cast<char>(std::tolower(byte));
+        }
+    }
     return result;
 }
 
@@ -37,7 +34,7 @@ std::string_view first_name(std::string_view names) {
 std::vector<std::size_t> cells_named(const std::vector<std::string>& header, std::string_view names) {
     std::vector<std::size_t> found;
     while (found.empty() && !names.empty()) {
-        const std::u32string wanted = letters_and_digits(first_name(names));
+        const std::string wanted = letters_and_digits(first_name(names));
         for (std::size_t cell = 0; cell < header.size(); ++cell) {
             if (letters_and_digits(header[cell]) == wanted) {
                 found.push_back(cell);

@@ -44,6 +44,10 @@ public:
     [[nodiscard]] std::size_t cells_past_header() const;
     // A spreadsheet pads the header to its longest row.
     [[nodiscard]] bool has_text_past_titles() const;
+    [[nodiscard]] const std::string& title(CsvColumn column) const {
+        return header_[static_cast<std::size_t>(column)];
+    }
+    [[nodiscard]] char delimiter() const { return delimiter_; }
     [[nodiscard]] std::size_t line() const { return rows_->line(); }
     [[nodiscard]] const std::filesystem::path& path() const { return path_; }
     [[noreturn]] void fail(std::string_view why) const;                    // FILE, line N: why

@@ -66,6 +66,17 @@ std::string fault_in(std::string_view content) {
     return plans.at(0).fault;
 }
 
+TEST(Plans, ANoteThatNoCommaCanHaveSplitOffIsOnlyANote) {
+    for (const char* const sheet : {"plan,to,unit name,action,start_s\ngo,4,gate-5,close,\n",
+                                    "plan,action,start_s,to,unit name\ngo,close,,4,gate-4\n",
+                                    "plan,to,action,start_s,page\ngo,4,close,0,101\n",
+                                    "plan;to;action;start_s (\u79d2);page\ngo;4;close;5;120\n"}) {
+        EXPECT_EQ(fault_in(sheet), "") << sheet;
+    }
+    EXPECT_THAT([] { fault_in("plan,to,action,start (\u043c\u0438\u043d)\ngo,4,close,5\n"); },
+                is_refused_with("call that column start_s"));
+}
+
 TEST(Plans, ASheetThatMayMeanSomethingElseIsRefusedWithItsCause) {
     EXPECT_EQ(fault_in("Plans, east\nplan;to;action;start_s;note\ngo;gate-4;close;15,0;at dusk\n"), "");
     EXPECT_THAT(fault_in("plan;to;action;start_s\ngo;gate-4;close;1.000\n"),

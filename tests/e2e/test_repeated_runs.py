@@ -1,5 +1,6 @@
 """A repeat of a job never does more than its first try could, and a call-off leaves no run of its plan behind."""
 
+import json
 import re
 import subprocess
 
@@ -105,7 +106,7 @@ def test_the_repeat_of_a_run_undoes_no_close_that_was_given_later_and_logged_soo
     base.send("close", targets="gate-5", urgent="true", wait="confirmed", expiry_s="never")
     truck.start()
     refusal = cli("run", "let-out", "--id", 7, "--data", truck.data, "--timeout", PATIENCE_S, code=1).stderr
-    assert "overtaken by a later command at gate-5" in refusal and site.moves()[2] == ["close"]
+    assert "overtaken at gate-5" in refusal and site.moves()[2] == ["close"]
 
 
 def test_a_run_that_was_given_before_a_new_incident_is_not_finished_in_it(site, cli):  # noqa: F811
@@ -142,3 +143,26 @@ def test_a_run_whose_console_goes_off_is_undecided_and_has_its_id(site):  # noqa
     eventually(lambda: table_of(await_run(base, "running"))[0] == {"siren-3": "done"})
     base.kill()
     assert f"run {run['id']}" in running.stdout.read() and running.wait() == 4
+
+
+def test_a_call_off_of_many_earlier_runs_takes_few_urgent_places(site):  # noqa: F811
+    base = site.consoles[0]
+    for run in range(40):
+        send_head(base, run, LET_OUT, wait="queued", expiry_s="never")
+    await_run(base, "half sent", id=39)
+    assert len(base.call("POST", "/v1/runs/call-off", id=39, timeout_s=3000).json["earlier_runs"]) == 39
+    sent = [each["urgent"] for each in base.call("GET", "/v1/commands", limit=200).lines if each["topic"] == "gate"]
+    assert sent == [True] * 32 + [False] * 8
+
+
+def test_a_run_whose_head_has_no_span_is_as_old_as_its_first_step(site):  # noqa: F811
+    """As release 4.0.0 sent it."""
+    base = site.consoles[0]
+    opened = base.send("open", targets="gate-5", wait="confirmed")
+    eventually(lambda: base.log(1, start=opened["index"])[0]["age_min_s"] > 10)  # so that no doubt is left
+    head = {"run": 7, "name": "old", "test": False,
+            "steps": [["siren-3", "siren", "sound", 0], ["gate-5", "gate", "close", 0]]}
+    base.send(json.dumps(head), subject="run", require_proof="true")
+    base.send("siren sound: run 7 step 1", targets="siren-3", subject="run", wait="delivered")
+    assert base.call("POST", "/v1/runs/finish", id=7).status == 200
+    await_run(base, "done")

@@ -66,7 +66,7 @@ TEST(CsvReader, NoRowIsTakenForATitleOrReadByAnotherTablesHeader) {
     EXPECT_THAT(reading("Drop plan\n7,1\nid,x_m\n8,2\n"), is_refused_with("line 2: this looks like a row"));
     EXPECT_THAT(reading("1;7;north\nx_m;id;note\n2;8;\n"), is_refused_with("the header is on line 2"));
     EXPECT_THAT(reading("id,x_m\n7,1\nX_M,ID\n2,8\n"), is_refused_with("line 3: a second header"));
-    EXPECT_THAT(reading("id,x_m (\u043a\u043c)\n7,1\n"), is_refused_with("the column x_m"));
+    EXPECT_EQ(read("id (\u7de8\u865f),x_m\n7,1\n"), (Rows{{7, 1}}));
     EXPECT_EQ(read("2027\nEast valley, day 2, draft\nid,x_m (\u00b1)\n7,1\nID,X_M (\u00b1)\n8,2\n"),
               (Rows{{7, 1}, {8, 2}}));
 }

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cctype>
 #include <ranges>
 
 #include "core/base/require.h"
@@ -55,22 +56,27 @@ void add_step(CheckedPlan& checked, const std::string& to, std::string_view word
     }
 }
 
-// A comma with no quotes around it pushes the rest of its cell into the next, which may be one for notes.
-void check_next_cells(const CsvReader& table, CsvColumn to, CsvColumn start, std::span<const CsvColumn> used,
-                      const RosterLog& roster) {
-    const auto note_after = [&](CsvColumn column) {
-        const CsvColumn next{static_cast<std::size_t>(column) + 1};
-        return std::ranges::count(used, next) > 0 ? "" : std::string{table.text(next)};
-    };
+// A comma with no quotes around it pushes the rest of its cell into the next. After the last column that is
+// read, that may be one for notes, and nothing else shows it.
+void check_last_cell(const CsvReader& table, CsvColumn to, CsvColumn start, CsvColumn last,
+                     const RosterLog& roster) {
     constexpr std::size_t group_digits = 3;
-    const std::string digits = note_after(start);
-    if (!table.text(start).empty() && digits.size() == group_digits && parse_number<unsigned>(digits)) {
-        table.fail(start,
-                   fmt::format("is followed by {}; write thousands with no separator", in_quotes(digits)));
+    const std::string_view cell = table.text(last);
+    const std::string next{
+        table.delimiter() == ',' ? table.text(CsvColumn{static_cast<std::size_t>(last) + 1}) : ""};
+    if (last == start && cell.size() <= group_digits && parse_number<unsigned>(cell) > 0U &&
+        next.size() == group_digits && parse_number<unsigned>(next)) {
+        table.fail(
+            start,
+            fmt::format(
+                "is followed by {}; write thousands with no separator, and put a word before a note's number",
+                in_quotes(next)));
     }
-    if (const std::string name = note_after(to);
-        !name.empty() && (plain_name(name).starts_with(zone_prefix) || !roster.called(name).empty())) {
-        table.fail(to, fmt::format("is followed by {}; put quotes around a list", in_quotes(name)));
+    if (last == to && !next.empty() &&
+        (plain_name(next).starts_with(zone_prefix) || !roster.called(next).empty()) &&
+        plain_name(next) != plain_name(cell) &&
+        roster.called(next) != std::vector{NodeId{parse_number<std::uint16_t>(cell).value_or(0)}}) {
+        table.fail(to, fmt::format("is followed by {}; put quotes around a list", in_quotes(next)));
     }
     if (table.has_text_past_titles()) {
         table.fail("it has text past its columns; put quotes around a list");
@@ -85,6 +91,13 @@ std::vector<CheckedPlan> read_plans(const std::filesystem::path& file, const Ros
     const std::array used{table.column(columns[0]), table.column(columns[1]), table.column(columns[2]),
                           table.column(columns[3])};
     const auto [name_column, to, action, start] = used;
+    // A title matches by its Latin letters, and the others may say "minutes".
+    if (!table.find_column("start_s") &&
+        !std::ranges::all_of(table.title(start), [](char each) { return isascii(each) != 0; })) {
+        throw InputError(
+            fmt::format("{}: the unit of {} is not known; call that column start_s, and give seconds",
+                        file.string(), in_quotes(table.title(start))));
+    }
     std::vector<CheckedPlan> plans;
     while (table.next()) {
         const std::string name = plain_name(table.text(name_column));
@@ -100,7 +113,7 @@ std::vector<CheckedPlan> read_plans(const std::filesystem::path& file, const Ros
             }
             const auto start_s = static_cast<std::uint32_t>(
                 table.text(start).empty() ? 0 : table.integer(start, 0, start_max_s));
-            check_next_cells(table, to, start, used, roster);
+            check_last_cell(table, to, start, std::ranges::max(used), roster);
             place = fmt::format("{}, line {}: ", file.string(), table.line());
             add_step(*plan, std::string{table.text(to)}, table.text(action), start_s, roster);
         } catch (const InputError& error) {

@@ -2,11 +2,18 @@
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "daemon/crew/run_routes.h"
 #include "daemon/words/instruction.h"
 
 namespace emberline {
+namespace {
+
+// Any siren of any earlier run may still sound. So many call-offs must leave room for an urgent "close".
+constexpr std::size_t call_offs_at_once = 32;
+
+}  // namespace
 
 struct RunRoutes::CallOff {
     HttpRequest request;
@@ -16,6 +23,7 @@ struct RunRoutes::CallOff {
     std::deque<RunId> to_look_at;
     std::deque<RunId> earlier;  // that it has sent a call-off for
     std::vector<Errand> errands;
+    bool has_sent = false;
 };
 
 void RunRoutes::call_off(const HttpRequest& request, const ExchangePointer& exchange) {
@@ -35,9 +43,10 @@ void RunRoutes::call_off(const HttpRequest& request, const ExchangePointer& exch
     });
 }
 
-// One run at a time, since the same thread serves the radio.
+// It looks at one run at a time, since the same thread serves the radio. The newest go first, and only the
+// first batch is urgent.
 void RunRoutes::gather_call_offs(const std::shared_ptr<CallOff>& job) {
-    if (!job->to_look_at.empty()) {
+    if (!job->to_look_at.empty() && job->errands.size() < call_offs_at_once) {
         return host_.soon([this, job](Node&, Instant) {
             const RunId id = job->to_look_at.front();
             job->to_look_at.pop_front();
@@ -51,10 +60,20 @@ void RunRoutes::gather_call_offs(const std::shared_ptr<CallOff>& job) {
             gather_call_offs(job);
         });
     }
-    job->errands.push_back(note());
-    errands_.send_all(job->request, std::move(job->errands), [this, job](const std::vector<ErrandEnd>& ends) {
+    std::vector<Errand> batch = std::exchange(job->errands, {});
+    for (Errand& errand : batch) {
+        errand.options.emplace("urgent", fmt::to_string(!job->has_sent));
+    }
+    job->has_sent = true;
+    if (job->to_look_at.empty()) {
+        batch.push_back(note());
+    }
+    errands_.send_all(job->request, std::move(batch), [this, job](const std::vector<ErrandEnd>& ends) {
         if (std::optional<HttpResponse> refusal = first_refusal(ends)) {
             return job->exchange->reply(std::move(*refusal));
+        }
+        if (!job->to_look_at.empty()) {
+            return gather_call_offs(job);
         }
         with_run(job->exchange, job->choice, last_index(ends),
                  [this, job](const Run& run, Doubt doubt, Instant) { answer_call_off(job, run, doubt); });
@@ -108,8 +127,7 @@ void RunRoutes::add_call_offs(const Run& run, std::vector<Errand>& errands) {
                                {{"targets", targets_text(some)},
                                 {"topic", step.topic},
                                 {"subject", std::string{run_subject}},
-                                {"expiry_s", "never"},
-                                {"urgent", "true"}}});
+                                {"expiry_s", "never"}}});
         }
     }
 }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "core/base/require.h"
 #include "daemon/api/target_words.h"
@@ -26,6 +27,16 @@ std::vector<NodeId> lasting_units(const Run& run, const Step& step, const Roster
                (is_by_name && roster.name_at(unit, run.head.index) != roster.name_at(unit, end_of_log));
     });
     return units;
+}
+
+// A head of release 4.0.0 has none, but the steps that went out with it had the same.
+Span span_of(const Run& run) {
+    for (const Entry& step : run.sent | std::views::values) {
+        if (!run.head.span && step.span && !step.if_quiet_since) {
+            return *step.span;
+        }
+    }
+    return run.head.span.value_or(Span{.end = run.head.stamp});
 }
 
 }  // namespace
@@ -82,10 +93,11 @@ std::optional<Errand> RunRoutes::late_step(const Run& run, std::size_t place, In
     Errand errand = step_errand(run.id, place, step);
     errand.options.erase("retry_key");
     // A test undoes nothing, so it counts as given now.
-    errand.amend = [head = run.head, is_test = run.plan.is_test, is_to_zone](Submission& submission) {
-        submission.zone_shown_at = is_to_zone ? std::optional{head.index} : std::nullopt;
+    errand.amend = [began_at = run.head.index, span = span_of(run), is_test = run.plan.is_test,
+                    is_to_zone](Submission& submission) {
+        submission.zone_shown_at = is_to_zone ? std::optional{began_at} : std::nullopt;
         if (!is_test) {
-            submission.copied_span = head.span.value_or(Span{.end = head.stamp});
+            submission.copied_span = span;
             submission.giver.reset();
         }
     };
@@ -121,9 +133,11 @@ void RunRoutes::send_missing_steps(const HttpRequest& request, const ExchangePoi
                     std::ranges::transform(
                         table_.overtaken_at(sent, place), std::back_inserter(names),
                         [&](NodeId unit) { return host_.node().roster().directory().name_of(unit); });
-                    missed += names.empty() ? ""
-                                            : fmt::format("step {} is overtaken by a later command at {}; ",
-                                                          place + 1, fmt::join(names, ", "));
+                    missed +=
+                        names.empty()
+                            ? ""
+                            : fmt::format("step {} is overtaken at {}, by a command that may be later; ",
+                                          place + 1, fmt::join(names, ", "));
                 }
                 missed.empty() ? answer_sent(exchange, sent, doubt, then, places, ends)
                                : exchange->reply(error_response(

@@ -147,6 +147,23 @@ TEST(Receipts, ABurstOfOutcomesIsSpreadOverNoticesAndSurvivesARestart) {
     EXPECT_EQ(target.writer->last_notice(), notices.back());
 }
 
+TEST(Receipts, AConsolesNotesToItselfPushOutNoOtherOutcome) {
+    Target target;
+    for (LogIndex index = 1; index <= 2 * outcomes_kept_max; ++index) {
+        Entry entry = sent_to({gate});
+        if (index > 1) {
+            entry.console = gate;
+            entry.subject = "run";
+        }
+        target.deliver(entry);
+        target.report({index, Outcome::done});
+        target.log.sync();
+        EXPECT_EQ(receipt_in(target.notices().back(), index), done);
+    }
+    target.boot();
+    EXPECT_EQ(target.writer->reported(1), Outcome::done);
+}
+
 TEST(Receipts, NoNoticeOutgrowsItsBoundWithReasons) {
     Target target;
     for (LogIndex index = 1; index <= sheet_outcomes_max; ++index) {
