@@ -53,23 +53,23 @@ protected:
 
     void SetUp() override { host.start(observer); }
 
-    Ticket give(WallTime given) {
+    Ticket give(const Given& given) {
         Ticket ticket = 0;
         host.soon([&](Node&, Instant now) {
             const Submission open{.payload = {'o'}, .expiry = std::nullopt, .targets = {NodeId{2}}};
-            ticket = host.submit(now, open, {given, given}, true).command.ticket;
+            ticket = host.submit(now, open, given, true).command.ticket;
         });
         return ticket;
     }
 
     // Lets the node thaw, and holds the command's span against the truth.
-    void expect_given_at(Ticket ticket, WallTime given) {
+    void expect_span(Ticket ticket, const Given& given) {
         port.read_at = WallClock::now();
         host.soon([](Node&, Instant) {});
         const CommandReport report = host.command(ticket).value();
         const WallTime taken{report.submitted.value().time_since_epoch() * GetParam()};
-        EXPECT_LT(abs(taken - report.submission.waited - given), 1ms);
-        EXPECT_LT(abs(taken - report.submission.least_wait - given), 1ms);
+        EXPECT_LT(abs(taken - report.submission.waited - given.start.value()), 1ms);
+        EXPECT_LT(abs(taken - report.submission.least_wait - given.end), 1ms);
     }
 
     ScratchFolder scratch;
@@ -81,14 +81,14 @@ protected:
 };
 
 TEST_P(HostOfARealRadio, AFreezeWhileItTakesACommandLeavesItsDate) {
-    const WallTime given = port.read_at - 1s;
-    expect_given_at(give(given), given);
+    const Given given{port.read_at - 1s, port.read_at - 1s};
+    expect_span(give(given), given);
 }
 
 TEST_P(HostOfARealRadio, ACommandThatCameInAFreezeIsNoOlderThanItIs) {
-    const WallTime given = WallClock::now() - 5s;
+    const Given given{port.read_at, port.read_at + 15s};
     port.read_at = WallClock::now();
-    expect_given_at(give(given), given);
+    expect_span(give(given), given);
 }
 
 INSTANTIATE_TEST_SUITE_P(Slowdowns, HostOfARealRadio, testing::Values(1, 32));

@@ -40,6 +40,8 @@ private:
     [[nodiscard]] bool has_other_condition(const Submission& retry, const EarlierTry& earlier) const;
     [[nodiscard]] std::optional<SubmitResult> answer_retry(Instant now, const Submission& submission,
                                                            bool may_send);
+    [[nodiscard]] std::optional<SubmitResult> answer_unlogged(Instant now, const Submission& submission,
+                                                              const BookedCommand* booked, bool may_send);
     [[nodiscard]] std::optional<SubmitResult> check(const Submission& submission) const;
     [[nodiscard]] BookedCommand* command_stamped(const Entry& entry) const;
     void note_unbooked(const Entry& entry);

@@ -54,31 +54,45 @@ public:
                 }
                 may_cross = may_cross ||
                             (other.settled >= one.taken && (other.start <= one.taken || other.spans_a_boot));
-                if (other.given >= one.given ||
-                    std::max(one.taken, other.taken) >= std::min(one.settled, other.settled)) {
-                    continue;
-                }
-                if (!one.is_sent && other.has_time_left) {
-                    return "an older command goes out, and the urgent one after it is dropped";
-                }
-                if (one.has_time_left && !other.is_sent && !other.submission.giver.value().is_token) {
-                    return "an older command with no token is dropped, so its retry would undo the urgent "
-                           "one";
+                if (std::string words = fault_of_pair(one, other); !words.empty()) {
+                    return words;
                 }
             }
-            const bool is_late = one.is_sent && own.expiry && one.stamped + 1s > one.start + *own.expiry;
-            if (is_late && one.stamped >= one.start + *own.expiry && one.has_time_left && !may_cross) {
-                return "a command is sent past its expiry, to be obeyed, for no reason";
-            }
-            if (one.is_sent && !one.has_time_left && own.giver.value().is_token &&
-                !(own.expiry_travels && is_late)) {
-                return "a command reads expired, though no expiry that it named has passed";
+            if (std::string words = fault_of_expiry(one, may_cross); !words.empty()) {
+                return words;
             }
         }
         return "";
     }
 
 private:
+    static std::string fault_of_pair(const Planned& urgent, const Planned& older) {
+        if (older.given >= urgent.given ||
+            std::max(urgent.taken, older.taken) >= std::min(urgent.settled, older.settled)) {
+            return "";
+        }
+        if (!urgent.is_sent && older.has_time_left) {
+            return "an older command goes out, and the urgent one after it is dropped";
+        }
+        if (urgent.has_time_left && !older.is_sent && !older.submission.giver.value().is_token) {
+            return "an older command with no token is dropped, so its retry would undo the urgent one";
+        }
+        return "";
+    }
+
+    static std::string fault_of_expiry(const Planned& one, bool may_cross) {
+        const Submission& own = one.submission;
+        const bool is_late = one.is_sent && own.expiry && one.stamped + 1s > one.start + *own.expiry;
+        if (is_late && one.stamped >= one.start + *own.expiry && one.has_time_left && !may_cross) {
+            return "a command is sent past its expiry, to be obeyed, for no reason";
+        }
+        if (one.is_sent && !one.has_time_left && own.giver.value().is_token &&
+            !(own.expiry_travels && is_late)) {
+            return "a command reads expired, though no expiry that it named has passed";
+        }
+        return "";
+    }
+
     template <typename Value>
     Value one_of(std::initializer_list<Value> values) {
         return std::data(values)[random_.below(values.size())];
