@@ -288,12 +288,29 @@ private:
                               : "Not signed off, since it may hold a sector. Try again, or add --keep.");
         }
         if (!is_over) {
-            return finish(
-                ExitCode::ok,
-                "This console is cut off, and the mesh goes on without it. It can be switched off.");
+            return part_while_cut_off();
         }
         return finish(status_.at("vote_needed") == true ? ExitCode::negative : ExitCode::ok,
                       parting_words(status_));
+    }
+
+    // All other voters look lost from here, so `vote_needed` says nothing.
+    ExitCode part_while_cut_off() {
+        const auto voters = status_.at("voters").get<std::set<NodeId>>();
+        if (!voters.contains(status_.at("node")) || voters.size() == 1) {
+            return finish(ExitCode::ok,
+                          "This console is cut off, so nobody waits for it. It can be switched off.");
+        }
+        if (voters.size() == 2) {
+            return finish(ExitCode::negative,
+                          "This console is cut off, and the order stops without its vote. Leave it on, and "
+                          "bring it back in range.");
+        }
+        return finish(
+            ExitCode::ok,
+            "This console is cut off, so it gives no vote now, and can be switched off. But it is a voter, "
+            "and "
+            "cannot tell whether the others have a quorum. If they wait for voters, bring it back.");
     }
 
     ExitCode finish(ExitCode code, const std::string& words) {

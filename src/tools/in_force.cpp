@@ -110,14 +110,14 @@ void InForce::add(const LogLine& line) {
     }
     if (knows_members(entry)) {
         words_[entry.index] = {payload_text(entry.payload),
-                               entry.may_be_superseded || entry.verdict == Verdict::unknown};
+                               entry.may_be_superseded || entry.verdict == Verdict::unknown, entry.console};
         for (const UnitLabel& unit : targets_of(entry, topic)) {
             add_at({topic, unit.id}, directive_of(entry, line.freshness, unit.id, unit.name, stamp_s_));
         }
         return;
     }
     // The zone counts as one unit. Its own commands can be compared, though its members are not known.
-    words_[entry.index] = {payload_text(entry.payload), entry.may_be_superseded};
+    words_[entry.index] = {payload_text(entry.payload), entry.may_be_superseded, entry.console};
     const Place place{topic, no_node, entry.zone.value().name};
     Directive command = directive_of(entry, line.freshness, no_node, "", stamp_s_);
     const Instruction instruction = instruction_of(entry);
@@ -141,6 +141,9 @@ std::vector<InForce::Position> InForce::positions() const {
         const auto list = [&, &at = place](const Directive& command, bool is_timed) {
             const LogIndex index = command.given.index;
             const Words& words = words_.at(index);
+            if (!lists(words.console)) {
+                return;
+            }
             const Position first{index, at.topic, words.text, {}, at.zone, is_timed, words.may_be_superseded};
             Position& position = by_index.try_emplace({index, is_timed}, first).first->second;
             if (at.unit != no_node) {
@@ -162,7 +165,7 @@ std::vector<InForce::Position> InForce::positions() const {
 std::vector<std::string> InForce::held_sectors() const {
     std::vector<std::string> held;
     for (const Sectors sectors = sectors_.value_or(Sectors{}); const auto& [name, sector] : sectors.all()) {
-        if (sector.holder != no_node) {
+        if (sector.holder != no_node && lists(sector.holder)) {
             held.push_back(name);
         }
     }

@@ -23,6 +23,8 @@ public:
 
     // The record that began the incident, if the node has that.
     void open_with(const Entry& record) { opened_ = record.stamp; }
+    // From now on it lists only what these consoles have given, or hold.
+    void narrow_to(std::set<NodeId> consoles) { only_of_ = std::move(consoles); }
     // Takes the incident's entries in order.
     void add(const LogLine& line);
 
@@ -49,8 +51,10 @@ private:
     struct Words {
         std::string text;
         bool may_be_superseded = false;
+        NodeId console{};
     };
 
+    [[nodiscard]] bool lists(NodeId console) const { return !only_of_ || only_of_->contains(console); }
     [[nodiscard]] bool knows_members(const Entry& entry) const;
     // With their labels then.
     [[nodiscard]] std::vector<UnitLabel> targets_of(const Entry& entry, const std::string& topic) const;
@@ -61,6 +65,7 @@ private:
     FormerRoster past_;
     double stamp_s_;
     std::optional<Stamp> opened_;
+    std::optional<std::set<NodeId>> only_of_;
     std::map<Place, std::vector<Directive>> commands_;
     std::map<LogIndex, Words> words_;
     std::optional<Sectors> sectors_;  // from the incident's first entry on

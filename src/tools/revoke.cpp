@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <boost/algorithm/string/trim.hpp>
+
 #include "bundle/secrets.h"
 #include "cli/frame/wording.h"
 #include "core/service/roster/open_change.h"
@@ -10,6 +12,7 @@
 #include "table/text.h"
 #include "tools/commands.h"
 #include "tools/field_check.h"
+#include "tools/incident_reader.h"
 
 namespace emberline {
 namespace {
@@ -359,6 +362,35 @@ void forget_begun(const AdminHistory& carried_out, const std::filesystem::path& 
     }
 }
 
+// A thief may have given any of these before the revocation. Adds them to `result`, and gives them in words.
+std::string list_legacy(const RevokeOptions& options, const Register& known, const std::vector<NodeId>& nodes,
+                        nlohmann::json& result, Output& output) {
+    constexpr std::size_t lines_max = 20;
+    std::set<NodeId> consoles{nodes.begin(), nodes.end()};
+    std::erase_if(consoles, [&](NodeId id) { return known.roles.at(id) != Role::console; });
+    if (consoles.empty()) {
+        return {};
+    }
+    const std::string doubt =
+        "\nThis console cannot list all that the revoked have left in force: look at `nodes` and `sector "
+        "list`.";
+    try {
+        IncidentReader reader{options.desk.node, output};
+        reader.read_on(output);
+        InForce in_force = reader.in_force();
+        in_force.narrow_to(std::move(consoles));
+        result["left_in_force"] = in_force.document();
+        const std::string lines = boost::trim_right_copy(in_force.in_words(lines_max));
+        return (lines.empty() ? ""
+                              : "\nThe revoked gave these, which are STILL IN FORCE, but for timed commands "
+                                "that are not safe. Check each:\n" +
+                                    lines) +
+               (reader.is_whole() ? "" : doubt);
+    } catch (const CommandFailure& failure) {
+        return fmt::format("{} {}", doubt, printable(failure.what()));
+    }
+}
+
 ExitCode revoke(const RevokeOptions& options, Output& output) {
     const auto began = std::chrono::steady_clock::now();
     OrderDesk desk{options.desk};
@@ -402,6 +434,13 @@ ExitCode revoke(const RevokeOptions& options, Output& output) {
                                              : std::vector<NodeId>{};
     const bool done = is_through && !has_stopped && reissued.empty() && still_in.empty();
 
+    nlohmann::json result{{"done", done},
+                          {"revoked", revoked_ids(history)},
+                          {"orders", history.orders.size()},
+                          {"orders_in_force", desk.status().at("orders").at("count")},
+                          {"key", desk.status().at("orders").at("key")}};
+    const std::string legacy = is_through ? list_legacy(options, at_signing, nodes, result, output) : "";
+
     const RegisterLock lock{options.desk.folder};
     if (is_through) {
         confirm(history, lock);
@@ -411,12 +450,8 @@ ExitCode revoke(const RevokeOptions& options, Output& output) {
                              printable(desk.status().value("summary", ""));
     const std::string fault = has_stopped ? stop : doubt;
     const std::string words = done ? describe_done(options, history) : fault;
-    output.result({{"done", done},
-                   {"revoked", revoked_ids(history)},
-                   {"orders", history.orders.size()},
-                   {"orders_in_force", desk.status().at("orders").at("count")},
-                   {"key", desk.status().at("orders").at("key")}},
-                  is_through ? words : describe_unfinished(history, desk.status(), obstacle));
+    output.result(result,
+                  is_through ? words + legacy : describe_unfinished(history, desk.status(), obstacle));
     if (!is_through || has_stopped) {
         return ExitCode::undecided;
     }

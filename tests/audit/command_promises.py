@@ -125,7 +125,8 @@ def nothing_is_dropped_without_cause(history: History) -> Findings:
         behind = history.disk_changed(console, until=event["t"]) and (expired or restarted or console in history.copied)
         perished = command["expiry_s"] and restarted
         unproven = perished or retried or behind or history.disk_changed(console, began, event["t"])
-        cause = expired if body["state"] == "expired" else unproven
+        lapsed = expired and body["state"] == "unsent" and body.get("proof")  # It has a proof once it is stamped.
+        cause = expired if body["state"] == "expired" else unproven or lapsed
         yield unless(cause, f"{body['command']} is {body['state']} for no stated reason")
 
 

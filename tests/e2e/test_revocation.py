@@ -36,6 +36,18 @@ def start_afresh(node):
     node.start()
 
 
+def test_revoke_lists_what_the_revoked_console_has_left_in_force(mesh, order):
+    (base, stolen), gates = mesh.consoles, mesh.relays[:3]
+    stolen.send("open", targets=gates[0].id, topic="gate")
+    stolen.send("open", targets=gates[1].id, topic="gate")
+    stolen.send("open *=3000", targets=gates[2].id, topic="gate")
+    base.log(3)
+    mesh.outlast(2)
+    base.send("close", targets=gates[1].id, topic="gate")
+    left = order("revoke", base, stolen.id, "--json")["left_in_force"]["positions"]
+    assert [(one["targets"], one["timed"]) for one in left] == [([gates[0].id], False), ([gates[2].id], True)]
+
+
 def test_a_revoked_console_neither_commands_nor_reads_and_no_accepted_command_is_lost(make_mesh, order, repository):
     mesh = make_mesh(consoles=3, relays=6)
     mesh.start()

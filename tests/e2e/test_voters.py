@@ -171,6 +171,15 @@ def test_sign_off_says_to_leave_a_console_on_whose_vote_is_needed(make_mesh, cli
     assert "leave this console on" in cli("sign-off", "--data", mesh.consoles[1].data, code=1).stdout
 
 
+def test_a_cut_off_console_of_a_mesh_of_two_is_not_told_to_switch_off(make_mesh, cli):
+    mesh = make_mesh(consoles=2, relays=0)
+    mesh.start()
+    leaver, other = mesh.consoles
+    other.kill()
+    eventually(lambda: leaver.status()["cut_off"])
+    assert "without its vote" in cli("sign-off", "--data", leaver.data, "--keep", code=1).stdout
+
+
 def test_go_on_signs_no_second_order_against_voters_that_have_come_back(mesh, cli):
     console = mesh.consoles[0]
     console.send(b"before")

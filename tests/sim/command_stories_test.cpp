@@ -120,7 +120,7 @@ TEST_F(CommandStory, ACommandFromOutOfRangeExpiresOnlyWhenThatIsCertain) {
     EXPECT_THAT(mesh.status(truck).summary, HasSubstr("Paused"));
 
     mesh.heal();
-    ASSERT_TRUE(reaches(truck, stale, CommandState::expired));
+    ASSERT_TRUE(reaches(truck, stale, CommandState::unsent));
     send(truck, lasting("close gate 7"));
     ASSERT_TRUE(all_deliver(2));
     EXPECT_THAT(log_of(gate), ElementsAre("sound siren", "close gate 7"));

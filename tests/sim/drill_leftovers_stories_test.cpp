@@ -302,15 +302,14 @@ TEST_P(BesideAStrayConsole, AMeshThatHasGoneOnListsNoEventOfTheDrill) {
     EXPECT_THAT(events_at(console), testing::ElementsAre("raised now"));
 }
 
-TEST_P(BesideAStrayConsole, OpenBugAnEventThatItRaisesBeforeItHaltsReachesTheMesh) {
+TEST_P(BesideAStrayConsole, AnEventThatItRaisesBeforeItHaltsReachesTheMesh) {
     hold_drill([&] { ASSERT_TRUE(makes_progress(mesh)); });
     go_on(restored);
     mesh.boot(stray);
     raise(stray, "raised now");
     ASSERT_TRUE(mesh.run_until([&] { return mesh.status(stray).halted; }, 3min));
     mesh.run_for(2min);
-    // known issue: stray-event
-    expect_open_bug([&] { EXPECT_THAT(events_at(console), testing::ElementsAre("raised now")); });
+    EXPECT_THAT(events_at(console), testing::ElementsAre("raised now"));
 }
 
 // The guarantees' limit: nothing tells it from a true event that has waited at a cut-off unit, which must
@@ -339,11 +338,13 @@ TEST_P(AfterADrill, AnEventThatHasWaitedAtACutOffUnitThroughAnOrderToGoOnIsListe
 }
 
 TEST_P(BesideAStrayConsole, AnEmptiedUnitBringsTheMeshNoEventOfTheDrill) {
-    hold_drill([&] { ASSERT_TRUE(makes_progress(mesh)); });
+    hold_drill([&] {
+        ASSERT_TRUE(makes_progress(mesh));
+        raise(stray, "drill");
+    });
     go_on(restored);
     empty_the_gateway_beside_the_stray();
     raise(gateway, "real");
-    raise(stray, "drill");
     switch_on(nodes(1, 11));
     mesh.run_for(4min);
     EXPECT_THAT(events_at(console), testing::ElementsAre("real"));

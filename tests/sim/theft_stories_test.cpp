@@ -1,4 +1,4 @@
-// Console 2 and five voters are stolen, and stay on. They are revoked, and the rest go on without them.
+// Units are stolen and revoked, and stay on.
 #include "sim/simulated_register.h"
 #include "sim/stories.h"
 
@@ -7,7 +7,8 @@ namespace {
 
 enum class Return : std::uint8_t { after_being_off, emptied };
 
-// The flag says whether most of the roster answers `go-on`.
+// Console 2 and five voters are gone, and the rest go on without them. The flag says whether most of the
+// roster answers `go-on`.
 class Theft : public testing::TestWithParam<std::tuple<Return, bool>> {
 protected:
     static constexpr std::size_t units = 16;
@@ -86,6 +87,70 @@ TEST_P(Theft, AUnitThatHasObeyedTheRevokedHaltsAndTheTrueMeshDoesNot) {
 INSTANTIATE_TEST_SUITE_P(Any, Theft,
                          testing::Combine(testing::Values(Return::after_being_off, Return::emptied),
                                           testing::Bool()));
+
+// Console 2 is off while the sensor is revoked.
+class StolenSensor : public testing::Test {
+protected:
+    static constexpr NodeId sensor = node(9);
+
+    void SetUp() override {
+        warm_up(mesh);
+        ASSERT_TRUE(makes_progress(mesh));
+        raise("before the theft");
+        mesh.run_for(3min);
+        mesh.crash(node(2));
+    }
+    void raise(const std::string& text) {
+        mesh.call(sensor, [&](Node& at, Instant now) { ASSERT_TRUE(at.raise_event(now, text)); });
+    }
+    void revoke() {
+        office.sign({.revoked = {sensor}});
+        ASSERT_TRUE(office.hand_to(node(1)));
+        ASSERT_TRUE(mesh.run_until([&] { return office.has_taken_effect(node(3)); }, 2min));
+        mesh.run_for(10s);
+    }
+    std::vector<std::string> events_at(NodeId console) {
+        std::vector<std::string> texts;
+        mesh.call(console, [&](Node& at, Instant now) {
+            std::ranges::transform(at.events(now), std::back_inserter(texts), &HeardEvent::text);
+        });
+        return texts;
+    }
+
+    const Scenario scenario = field(yard_of(9), 2);
+    Mesh mesh{scenario};
+    SimulatedRegister office{scenario, mesh};
+};
+
+TEST_F(StolenSensor, ItsEventIsListedNowhereOnceTheConsoleThatTookItIsBack) {
+    mesh.crash(sensor);
+    revoke();
+    mesh.cut(FaultKind::partition, {node(2), sensor});
+    mesh.boot(sensor);
+    mesh.boot(node(2));
+    raise("by the thief");
+    ASSERT_TRUE(mesh.run_until([&] { return events_at(node(2)).size() == 2; }, 2min));
+    mesh.run_for(5s);
+    mesh.crash(sensor);
+    mesh.heal();
+    EXPECT_FALSE(mesh.run_until([&] { return events_at(node(1)).size() != 1; }, 3min));
+    EXPECT_THAT(events_at(node(2)), ElementsAre("before the theft"));
+}
+
+TEST_F(StolenSensor, AnEventFromBeforeItsRevocationStillComesFromACutOffConsole) {
+    mesh.cut(FaultKind::partition, {node(2), sensor});
+    mesh.boot(node(2));
+    raise("fire");
+    ASSERT_TRUE(mesh.run_until([&] { return events_at(node(2)).size() == 2; }, 2min));
+    mesh.run_for(10s);
+    mesh.crash(sensor);
+    revoke();
+    mesh.heal();
+    mesh.run_for(1min);
+    for (const NodeId console : nodes(1, 2)) {
+        EXPECT_THAT(events_at(console), ElementsAre("before the theft", "fire"));
+    }
+}
 
 }  // namespace
 }  // namespace emberline

@@ -74,7 +74,7 @@ enum class CommandState : std::uint8_t {
     accepted,  // on a majority of voters, and in the order for good
     expired,   // this try is never sent
     in_doubt,  // this console will not send it, and cannot tell whether the log has it
-    unsent,    // it will not send it, and the log lacks it; only another copy of this console might
+    unsent,    // it will not send it, and the log lacked it; only another console, or a `go-on`, might
 };
 inline constexpr std::array<std::string_view, 7> command_state_names{
     "saving", "queued", "pending", "accepted", "expired", "in_doubt", "unsent"};

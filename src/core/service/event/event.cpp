@@ -106,7 +106,7 @@ std::vector<TargetReceipt> read_appeal(ByteView appeal) {
     return in.ok() && in.bits_left() < 8 ? sealed : std::vector<TargetReceipt>{};
 }
 
-Bytes sign_bulletin(const SigningKey& key, std::span<const UnitEvent> events) {
+Bytes sign_bulletin(const SigningKey& key, std::span<const UnitEvent> events, AdminNumber orders) {
     BitWriter out;
     out.number(0);
     out.number(events.size());
@@ -114,11 +114,18 @@ Bytes sign_bulletin(const SigningKey& key, std::span<const UnitEvent> events) {
     for (const UnitEvent& event : events) {
         write_listed_event(out, event, std::exchange(previous, &event));
     }
+    if (orders > 0) {
+        BitWriter count;
+        count.number(orders);
+        out.raw(count.bytes());
+    }
     out.raw(sign(key, signed_text(out.bytes())));
     return std::move(out).take();
 }
 
-std::vector<UnitEvent> events_in(ByteView bulletin) {
+namespace {
+
+std::pair<std::vector<UnitEvent>, AdminNumber> read_bulletin(ByteView bulletin) {
     BitReader in{bulletin};
     // One that was saved unread in disk format 4 begins with its count, and has no indexes.
     const std::size_t former_count = in.number_up_to(bulletin.size());
@@ -129,7 +136,24 @@ std::vector<UnitEvent> events_in(ByteView bulletin) {
         index = former_count == 0 && in.flag() ? in.number_up_to(log_index_max) : index;
         event.raised_before = index_if_any(index);
     }
-    return in.rest().size() == signature_bytes && in.ok() ? events : std::vector<UnitEvent>{};
+    const ByteView rest = in.rest();
+    if (!in.ok() || rest.size() < signature_bytes) {
+        return {};
+    }
+    BitReader count{rest.first(rest.size() - signature_bytes)};
+    const auto orders =
+        static_cast<AdminNumber>(count.bits_left() > 0 ? count.number_up_to(~AdminNumber{0}) : 0);
+    return {count.ok() && count.bits_left() < 8 ? events : std::vector<UnitEvent>{}, orders};
+}
+
+}  // namespace
+
+std::vector<UnitEvent> events_in(ByteView bulletin) {
+    return read_bulletin(bulletin).first;
+}
+
+AdminNumber orders_in(ByteView bulletin) {
+    return read_bulletin(bulletin).second;
 }
 
 bool is_bulletin_of(const PublicKey& console, ByteView bulletin) {

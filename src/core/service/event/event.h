@@ -4,6 +4,7 @@
 #include "core/entry/target_receipt.h"
 #include "core/port/credentials.h"
 #include "core/port/disk.h"
+#include "core/port/mesh_keys.h"
 
 namespace emberline {
 
@@ -68,10 +69,13 @@ inline constexpr std::size_t events_under_way_max = 4;
 // Empty if it is malformed.
 [[nodiscard]] std::vector<TargetReceipt> read_appeal(ByteView appeal);
 
-// A console's signed list of events, as the body of a notice.
-[[nodiscard]] Bytes sign_bulletin(const SigningKey& key, std::span<const UnitEvent> events);
+// A console's signed list of events, as the body of a notice. It has weighed them against so many of the
+// authority's orders.
+[[nodiscard]] Bytes sign_bulletin(const SigningKey& key, std::span<const UnitEvent> events,
+                                  AdminNumber orders = 0);
 // Empty if it is malformed. It checks no signature.
 [[nodiscard]] std::vector<UnitEvent> events_in(ByteView bulletin);
+[[nodiscard]] AdminNumber orders_in(ByteView bulletin);
 [[nodiscard]] bool is_bulletin_of(const PublicKey& console, ByteView bulletin);
 
 }  // namespace emberline

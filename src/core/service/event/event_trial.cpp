@@ -12,21 +12,25 @@ bool EventTrial::has_started_over(const Membership& view) const {
            are_two_sittings(sitting_at(view.sittings, view_), sitting_);
 }
 
-void EventTrial::follow(Instant now, const Membership& view, bool is_provisional) {
-    if (!is_provisional) {
-        while (!raised_.items().empty()) {
-            raised_.erase(raised_.items().begin());
-        }
-        return;
-    }
+void EventTrial::follow(Instant now, const Membership& view, bool is_provisional, HistoryName history) {
     for (const SavedEvents::Item& item : events_.waiting().items() | std::views::values) {
         if (raised_.find(item.event) == raised_.items().end() &&
             raised_.items().size() < waiting_events_max) {
             raised_.add(now, item.at(now));
         }
     }
-    if (has_started_over(view)) {
+    const bool has_moved = std::exchange(history_, history).value_or(history) != history;
+    if (is_provisional && has_started_over(view)) {
         events_.start_over(now, raised_);
+    } else if (has_moved || (events_.is_halted() && !was_halted_)) {
+        events_.send_again(now, raised_);
+    }
+    was_halted_ = events_.is_halted();
+    for (auto next = raised_.items().begin(); !is_provisional && next != raised_.items().end();) {
+        const auto item = next++;
+        if (events_.log_evidence() > item->second.since && !events_.is_waiting(item->second.event.id)) {
+            raised_.erase(item);
+        }
     }
     view_ = view.number;
     sitting_ = sitting_at(view.sittings, view.number);
@@ -45,6 +49,10 @@ void Events::start_over(Instant now, const SavedEvents& raised) {
         item.is_spread = item.event.unit != host_.config.id;
         heard_.save(number, item);
     }
+    send_again(now, raised);
+}
+
+void Events::send_again(Instant now, const SavedEvents& raised) {
     for (const SavedEvents::Item& item : raised.items() | std::views::values) {
         if (own_.find(item.event) == own_.items().end()) {
             own_.add(now, item.at(now));

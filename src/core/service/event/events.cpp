@@ -77,7 +77,7 @@ std::optional<RaisedEvent> Events::raise(Instant now, const std::string& text) {
                           .raised_before = host_.tip() + 1};
     const RaisedEvent raised{event.id, own_.add(now, event).write};
     if (host_.config.role == Role::console) {
-        keep(now, event);
+        keep(now, event, host_.trust.order_count());
     }
     on_timer(now);
     return raised;
@@ -209,7 +209,7 @@ void Events::hear(Instant now, const TargetReceipt& sealed) {
 
 // A unit that repeats one after its bulletin has gone has missed that.
 void Events::take(Instant now, const UnitEvent& event) {
-    SavedEvents::Item& item = keep(now, event);
+    SavedEvents::Item& item = keep(now, event, host_.trust.order_count());
     if (!item.bulletin) {
         item.due = earliest({item.due, now});
         item.is_awaited = true;
@@ -231,14 +231,52 @@ std::optional<Instant> Events::bulletin_turn() const {
                     *oldest + gathering_time + std::clamp(others, 0, delaying_events_max) * wait_per_event_);
 }
 
-SavedEvents::Item& Events::keep(Instant now, const UnitEvent& event) {
+SavedEvents::Item& Events::keep(Instant now, const UnitEvent& event, AdminNumber orders) {
     if (const auto known = heard_.find(event); known != heard_.items().end()) {
         return known->second;
     }
     if (heard_.items().size() >= kept_events_max) {
         heard_.erase(heard_.items().begin());
     }
-    return heard_.add(now, event, EventCursor{random_.next()});
+    return heard_.add(now, event, EventCursor{random_.next()}, orders);
+}
+
+// A console that has missed a revocation still takes that unit's events. Only one that is surely older
+// counts.
+bool Events::may_be_of_the_revoked(Instant now, const UnitEvent& event, AdminNumber orders) const {
+    const std::optional<LogIndex> voided = host_.trust.voided_at(event.unit, orders);
+    const std::optional<Duration> age = voided ? host_.age_max(now, *voided) : std::nullopt;
+    return voided && (!age || event.age <= *age);
+}
+
+// An order can come as a notice before the entry that tells its age, so this waits for the log.
+void Events::follow_orders(Instant now) {
+    const AdminNumber count = host_.trust.order_count();
+    const std::optional<Instant> evidence = host_.log_evidence();
+    if (count > orders_) {
+        orders_grew_ = orders_grew_.value_or(now);
+        if (!heard_.items().empty() && evidence < orders_grew_ &&
+            !host_.age_max(now, host_.trust.last_order_at())) {
+            return;
+        }
+        for (auto next = heard_.items().begin(); next != heard_.items().end();) {
+            const auto place = next++;
+            SavedEvents::Item& item = place->second;
+            const bool is_in_doubt = item.may_be_revoked && item.since > knows_orders_until_;
+            if (is_in_doubt && may_be_of_the_revoked(now, item.at(now), item.orders)) {
+                heard_.erase(place);
+            } else if (const bool is_voided = host_.trust.voided_at(item.event.unit, item.orders).has_value();
+                       std::exchange(item.orders, std::max(item.orders, count)) < count && is_voided) {
+                // Other consoles may have been unable to tell that it is older.
+                item.due = is_in_doubt ? now : item.due;
+                heard_.save(place->first, item);
+                plan(now);
+            }
+        }
+    }
+    orders_ = count;
+    orders_grew_.reset();
+    knows_orders_until_ = std::max(knows_orders_until_, evidence.value_or(Instant::min()));
 }
 
 // It goes by ages, since a console or unit that is behind has an index from before an incident that has
@@ -391,14 +429,16 @@ Duration Events::running_time(Instant now) {
 }
 
 void Events::read(Instant now, const Notice& proven) {
+    const AdminNumber orders = orders_in(proven.body);
     for (const UnitEvent& event : events_in(proven.body)) {
         if (const auto own = own_.find(event); own != own_.items().end()) {
             own_.erase(own);
             appeal_due_.reset();
             std::erase_if(appealed_, [this](const auto&) { return own_.items().empty(); });
         }
-        if (host_.config.role == Role::console) {
-            SavedEvents::Item& item = keep(now, event);
+        if (host_.config.role == Role::console &&
+            (heard_.find(event) != heard_.items().end() || !may_be_of_the_revoked(now, event, orders))) {
+            SavedEvents::Item& item = keep(now, event, std::max(orders, host_.trust.order_count()));
             item.due.reset();
             item.is_awaited = false;
             item.told = item.bulletin ? item.told : running_time(now);
@@ -409,7 +449,7 @@ void Events::read(Instant now, const Notice& proven) {
 
 // Its unit forgets an event that a bulletin names, so this console has saved it by then.
 void Events::post_bulletin(Instant now) {
-    constexpr std::size_t rest_bytes_max = signature_bytes + 2;
+    const std::size_t rest_bytes_max = signature_bytes + 2 + (host_.trust.order_count() > 0 ? 4 : 0);
     std::vector<UnitEvent> events;
     BitWriter list;
     std::vector<const SavedEvents::Item*> due;
@@ -420,6 +460,9 @@ void Events::post_bulletin(Instant now) {
     }
     std::ranges::stable_partition(due, &SavedEvents::Item::is_awaited);
     for (const SavedEvents::Item* item : due) {
+        if (item->orders != due.front()->orders) {
+            continue;
+        }
         write_listed_event(list, item->at(now), events.empty() ? nullptr : &events.back());
         if (list.bytes().size() + rest_bytes_max > bulletin_bytes_max) {
             break;
@@ -427,7 +470,7 @@ void Events::post_bulletin(Instant now) {
         events.push_back(item->at(now));
     }
     if (!events.empty() && host_.trust.standing_at(end_of_log) == Standing::holder) {
-        post(now, sign_bulletin(host_.config.credentials.signing.value(), events));
+        post(now, sign_bulletin(host_.config.credentials.signing.value(), events, due.front()->orders));
     }
 }
 
@@ -452,6 +495,7 @@ void Events::retire_bulletins(Instant now) {
             item.due = now;
         } else if (pleaders_.empty()) {
             item.is_spread = true;
+            item.may_be_revoked = item.may_be_revoked && item.since > knows_orders_until_;
             heard_.save(number, item);
         }
     }
@@ -464,6 +508,7 @@ void Events::set_halted(Instant now, bool is_halted) {
 }
 
 void Events::on_timer(Instant now) {
+    follow_orders(now);
     follow_incident(now);
     if (!is_due(now, deadline_) && own_.items().empty()) {
         return;
@@ -511,6 +556,7 @@ bool Events::is_waiting(EventId id) const {
 }
 
 std::vector<HeardEvent> Events::heard(Instant now, std::optional<EventCursor> after) {
+    follow_orders(now);
     follow_incident(now);  // a reader may have seen it in the status already
     std::vector<HeardEvent> events;
     for (auto item = heard_.items().rbegin(); item != heard_.items().rend() && item->second.cursor != after;

@@ -49,6 +49,9 @@ public:
 
     // It tells no more of what it has heard, and sends those of its own again. See event_trial.h.
     void start_over(Instant now, const SavedEvents& raised);
+    void send_again(Instant now, const SavedEvents& raised);
+    [[nodiscard]] bool is_halted() const { return is_halted_; }
+    [[nodiscard]] std::optional<Instant> log_evidence() const { return host_.log_evidence(); }
     [[nodiscard]] const SavedEvents& waiting() const { return own_; }
     [[nodiscard]] bool is_waiting(EventId id) const;
     // At a console, in the order in which they came. If `after` is among them, only the later ones.
@@ -69,7 +72,9 @@ private:
     void post(Instant now, Bytes body);
     [[nodiscard]] Duration running_time(Instant now);
     void take(Instant now, const UnitEvent& event);
-    SavedEvents::Item& keep(Instant now, const UnitEvent& event);
+    SavedEvents::Item& keep(Instant now, const UnitEvent& event, AdminNumber orders);
+    [[nodiscard]] bool may_be_of_the_revoked(Instant now, const UnitEvent& event, AdminNumber orders) const;
+    void follow_orders(Instant now);
     void follow_incident(Instant now);
     void follow_pleaders(Instant now);
     void save_pleaders();
@@ -96,6 +101,9 @@ private:
     // Saved: the consoles that may lack what they have listed. With each, when a plea of its last stood.
     std::map<NodeId, Instant> pleaders_;
     LogIndex incident_ = 0;
+    AdminNumber orders_ = 0;                       // against which all that it has heard is weighed
+    std::optional<Instant> orders_grew_;           // past that
+    Instant knows_orders_until_ = Instant::min();  // no other was in the log then
     bool is_halted_ = false;
     Instant awake_at_;
     Duration running_time_{};

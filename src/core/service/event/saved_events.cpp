@@ -18,14 +18,19 @@ SavedEvents::SavedEvents(std::string prefix, const Records& records, WriteQueue&
             BitReader rest{in.rest()};  // an earlier release wrote less of it, which reads as zeros
             item.event.raised_before = index_if_any(rest.number());
             item.is_past = rest.flag();
+            item.may_be_revoked = rest.flag();
+            item.orders = static_cast<AdminNumber>(rest.number_up_to(~AdminNumber{0}));
             items_[number] = std::move(item);
         }
     }
 }
 
-SavedEvents::Item& SavedEvents::add(Instant now, const UnitEvent& event, EventCursor cursor) {
+SavedEvents::Item& SavedEvents::add(Instant now, const UnitEvent& event, EventCursor cursor,
+                                    std::optional<AdminNumber> orders) {
     const std::uint64_t number = items_.empty() ? 0 : items_.rbegin()->first + 1;
     Item& item = items_[number] = {{event, now}, cursor};
+    item.orders = orders.value_or(0);
+    item.may_be_revoked = orders.has_value();
     item.write = save(number, item);
     return item;
 }
@@ -39,6 +44,8 @@ WriteId SavedEvents::save(std::uint64_t number, const Item& item) {
     BitWriter rest;
     rest.number(item.event.raised_before.value_or(0));
     rest.flag(item.is_past);
+    rest.flag(item.may_be_revoked);
+    rest.number(item.orders);
     out.raw(rest.bytes());
     return writes_.put(prefix_ + std::to_string(number), std::move(out).take());
 }

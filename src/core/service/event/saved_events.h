@@ -16,6 +16,9 @@ public:
         EventCursor cursor{};
         bool is_spread = false;  // a bulletin has named it for long enough
         bool is_past = false;    // as in HeardEvent
+        AdminNumber orders =
+            0;  // of the authority's, so many were known to leave its unit in when it was raised
+        bool may_be_revoked = false;  // by a later one that this console has yet to hear of
         // The rest is not saved.
         WriteId write = 0;
         std::optional<Instant> due;  // to be sent
@@ -28,7 +31,8 @@ public:
 
     SavedEvents(std::string prefix, const Records& records, WriteQueue& writes, Instant now);
 
-    Item& add(Instant now, const UnitEvent& event, EventCursor cursor = {});
+    Item& add(Instant now, const UnitEvent& event, EventCursor cursor = {},
+              std::optional<AdminNumber> orders = std::nullopt);
     WriteId save(std::uint64_t number, const Item& item);
     void erase(Items::iterator item);
     [[nodiscard]] Items::iterator find(const UnitEvent& event);

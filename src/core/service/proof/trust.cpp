@@ -16,6 +16,16 @@ Holder Trust::holder(NodeId id, LogIndex index) const {
     return orders_ != nullptr ? orders_->roster().holder(id, index) : Holder{};
 }
 
+std::optional<LogIndex> Trust::voided_at(NodeId id, AdminNumber after) const {
+    for (AdminNumber place = after; place < order_count(); ++place) {
+        if (const AdminChain::Link& link = orders_->links()[place];
+            std::ranges::count(link.order.voided, id) > 0) {
+            return link.index;
+        }
+    }
+    return std::nullopt;
+}
+
 Standing Trust::standing_at(LogIndex index) const {
     return orders_ != nullptr ? orders_->roster().standing_of(config_, index) : Standing::holder;
 }

@@ -22,6 +22,12 @@ public:
     // Nothing if that id was no valid console at that index.
     [[nodiscard]] std::optional<PublicKey> console_key(NodeId console, LogIndex index) const;
     [[nodiscard]] Holder holder(NodeId id, LogIndex index = end_of_log) const;
+    [[nodiscard]] AdminNumber order_count() const { return orders_ == nullptr ? 0 : orders_->count(); }
+    [[nodiscard]] LogIndex last_order_at() const {
+        return order_count() == 0 ? 0 : orders_->links().back().index;
+    }
+    // The index of the first order past that count which has voided the id.
+    [[nodiscard]] std::optional<LogIndex> voided_at(NodeId id, AdminNumber after) const;
     // Of this unit.
     [[nodiscard]] Standing standing_at(LogIndex index) const;
     // As AdminWatch has them.

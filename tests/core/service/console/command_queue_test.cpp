@@ -119,7 +119,7 @@ TEST(CommandQueue, ARetryAfterARestartIsTheSameCommand) {
     EXPECT_EQ(console.queue().queued(), 2U);
 }
 
-TEST(CommandQueue, AStampedCommandExpiresOnlyOnceACutProvesItVoid) {
+TEST(CommandQueue, AStampedCommandIsGivenUpOnlyOnceACutProvesItVoidAndNeverAsExpired) {
     ConsoleRig console;
     console.admit();
     const Ticket stamped = console.submit({.payload = {1}});
@@ -131,8 +131,29 @@ TEST(CommandQueue, AStampedCommandExpiresOnlyOnceACutProvesItVoid) {
     EXPECT_EQ(console.state(unstamped), expired);
     EXPECT_EQ(console.state(stamped), pending);
     console.admit();
-    EXPECT_EQ(console.state(stamped), expired);
+    EXPECT_EQ(console.state(stamped), unsent);
     EXPECT_FALSE(console.queue().has_next());
+}
+
+// It has heard the votes, but lacks an earlier command of another console's.
+TEST(CommandQueue, AnAcceptanceWithNoIndexIsTakenBackInAnotherHistory) {
+    for (const bool restarts : {false, true}) {
+        ConsoleRig console;
+        console.admit();
+        const Ticket ticket = console.submit(lasting("close"));
+        console.stamp();
+        console.queue().on_accepted(console.now, console.source.stamp);
+        ASSERT_EQ(console.state(ticket), accepted);
+        if (restarts) {
+            console.boot();
+        }
+        console.queue().on_dropped(console.now);
+        console.queue().take_back_untold(0);
+        console.admit();
+        EXPECT_EQ(console.state(ticket), queued);
+        EXPECT_TRUE(console.queue().has_next());
+        EXPECT_FALSE(console.queue().has_lost_accepted());
+    }
 }
 
 // The console meets the side that has cut the stamp off, and then follows a history that has logged it.
@@ -172,7 +193,7 @@ TEST(CommandQueue, APostdatedCommandExpiresThatMuchLaterWhetherStampedOrNot) {
     console.queue().expire(console.now += 19s);
     EXPECT_EQ(std::pair(console.state(stamped), console.state(unstamped)), std::pair(queued, queued));
     console.queue().expire(console.now += 1s);
-    EXPECT_EQ(std::pair(console.state(stamped), console.state(unstamped)), std::pair(expired, expired));
+    EXPECT_EQ(std::pair(console.state(stamped), console.state(unstamped)), std::pair(unsent, expired));
 }
 
 TEST(CommandQueue, ARestartAcceptsWhatReachedTheLogAndSendsTheRestAgain) {
