@@ -2,8 +2,8 @@
 
 **Found by** reading `sign_off.cpp`.
 
-**Cause.** At a cut-off console it said that the mesh goes on, without looking at the voters.
+**Cause.** Once the heir's view had dropped the leaver as a source, the tool said that the mesh goes on. The mesh might have lost another voter since.
 
-**Fix.** With two voters it ends with 1. With more it still ends with 0, since a cut-off console gives no vote and cannot see the others, but says so.
+**Fix.** It asks the heir whether the voters are a majority without the leaver, and ends with 1 if not. The leaver's own status cannot tell, since all others look lost from there.
 
-**Tests.** `test_a_cut_off_console_of_a_mesh_of_two…`.
+**Tests.** `test_a_cut_off_console_whose_vote_is_needed…`.

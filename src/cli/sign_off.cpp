@@ -294,23 +294,19 @@ private:
                       parting_words(status_));
     }
 
-    // All other voters look lost from here, so `vote_needed` says nothing.
+    // All other voters look lost from here, so only the heir can tell whether its vote is needed.
     ExitCode part_while_cut_off() {
-        const auto voters = status_.at("voters").get<std::set<NodeId>>();
-        if (!voters.contains(status_.at("node")) || voters.size() == 1) {
-            return finish(ExitCode::ok,
-                          "This console is cut off, so nobody waits for it. It can be switched off.");
-        }
-        if (voters.size() == 2) {
+        const nlohmann::json theirs = heir_.value().ask("GET", "/v1/status");
+        const auto is_among = [&](const char* list) {
+            return theirs.at(list).get<std::set<NodeId>>().contains(status_.at("node"));
+        };
+        if (is_among("voters") && theirs.at("voters_to_spare") < (is_among("voters_missing") ? 0 : 1)) {
             return finish(ExitCode::negative,
-                          "This console is cut off, and the order stops without its vote. Leave it on, and "
-                          "bring it back in range.");
+                          "This console is cut off, and the mesh needs its vote. Leave it on, and bring it "
+                          "back in range.");
         }
-        return finish(
-            ExitCode::ok,
-            "This console is cut off, so it gives no vote now, and can be switched off. But it is a voter, "
-            "and "
-            "cannot tell whether the others have a quorum. If they wait for voters, bring it back.");
+        return finish(ExitCode::ok,
+                      "This console is cut off, and the mesh goes on without it. It can be switched off.");
     }
 
     ExitCode finish(ExitCode code, const std::string& words) {

@@ -73,6 +73,7 @@ def test_a_revoked_console_neither_commands_nor_reads_and_no_accepted_command_is
     finally:
         done.set()
         load.join()
+    assert [one["text"] for one in answer.pop("left_in_force")["positions"]] == ["close"]
     assert answer == {"done": True, "revoked": [stolen.id], "orders": 1, "orders_in_force": 1, "key": 1}
     assert stolen.submit(b"open", targets=gate.node.id).refusal == (409, "revoked")
     assert stolen.id not in base.status()["sources"] + base.status()["voters"]

@@ -3,8 +3,10 @@
 import shutil
 import signal
 import time
+import uuid
 
 from live_mesh import PATIENCE_S, eventually
+from test_console_page_faults import boot
 
 
 def test_go_on_refuses_to_discard_voters_that_answer_and_takes_a_corrected_order(mesh, cli):
@@ -171,13 +173,17 @@ def test_sign_off_says_to_leave_a_console_on_whose_vote_is_needed(make_mesh, cli
     assert "leave this console on" in cli("sign-off", "--data", mesh.consoles[1].data, code=1).stdout
 
 
-def test_a_cut_off_console_of_a_mesh_of_two_is_not_told_to_switch_off(make_mesh, cli):
-    mesh = make_mesh(consoles=2, relays=0)
+def test_a_cut_off_console_whose_vote_is_needed_is_not_told_to_switch_off(make_mesh, cli):
+    mesh = make_mesh(consoles=2, relays=1)
     mesh.start()
-    leaver, other = mesh.consoles
-    other.kill()
-    eventually(lambda: leaver.status()["cut_off"])
-    assert "without its vote" in cli("sign-off", "--data", leaver.data, "--keep", code=1).stdout
+    leaver, heir = mesh.consoles
+    boot(leaver, in_reach=False)
+    leaver.send("close", wait="queued", retry_key=uuid.uuid4(), first_try="true")
+    words = ["sign-off", "--data", leaver.data, "--pass-to", heir.data, "--keep", "--timeout", PATIENCE_S]
+    assert "can be switched off" in cli(*words).stdout
+    mesh.relays[0].kill()
+    eventually(lambda: heir.status()["voters_to_spare"] < 0)
+    assert "needs its vote" in cli(*words, code=1).stdout
 
 
 def test_go_on_signs_no_second_order_against_voters_that_have_come_back(mesh, cli):

@@ -1,6 +1,7 @@
 // A `go-on` by a few units must not harm the side that works, and two sides must not both go on.
+#include "sim/gate_story.h"
 #include "sim/simulated_register.h"
-#include "sim/stories.h"
+#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -62,6 +63,67 @@ TEST(RivalStory, ANeedlessOrderDoesNotHaltAMeshThatOnceWentOnWithAsFewUnits) {
     EXPECT_TRUE(field.accepts(node(1)));
 }
 
+TEST(OpenBug, AHistoryThatHasGrownToMostUnitsOutweighsAnEarlierOneOfNine) {
+    Rivals field{yard_of(22), 2};
+    Mesh& mesh = field.mesh;
+    ASSERT_TRUE(field.accepts(node(1)));
+    std::vector<NodeId> few = nodes(15, 22);
+    few.push_back(node(2));
+    mesh.cut(FaultKind::partition, few);
+    for (const NodeId console : {node(2), node(1)}) {
+        for (const NodeId voter : mesh.status(console).voters) {
+            if (voter > node(2) && (voter >= node(15)) == (console == node(2))) {
+                mesh.crash(voter);
+            }
+        }
+        ASSERT_TRUE(field.go_on(console, 3));
+        for (const NodeId one : mesh.nodes()) {
+            if (!mesh.host(one).is_up()) {
+                mesh.act(ActionKind::wipe_disk, one);
+                mesh.boot(one);
+            }
+        }
+        const auto has_nine = [&] { return mesh.status(console).voters.size() == voters_max; };
+        ASSERT_TRUE(mesh.run_until(has_nine, 10min));
+    }
+    ASSERT_TRUE(field.accepts(node(2)) && field.accepts(node(1)));
+    mesh.heal();
+    mesh.run_for(4min);
+    EXPECT_NE(mesh.status(node(1)).halted, mesh.status(node(2)).halted);
+    // known issue: two-minorities
+    expect_open_bug([&] { EXPECT_FALSE(mesh.status(node(1)).halted); });
+}
+
+// The truck stamps it beside the gate, and is told by the voters that it is void. They then burn.
+TEST(OpenBug, ACommandThatWasGivenUpMovesNoGateAfterAnOrderToGoOn) {
+    constexpr NodeId truck = node(1);
+    Rivals field{yard_of(16), 1};
+    Mesh& mesh = field.mesh;
+    ASSERT_TRUE(field.accepts(truck));
+    mesh.run_for(10s);
+    std::vector<NodeId> burnt = mesh.status(truck).voters;
+    std::erase(burnt, truck);
+    burnt.resize(5);
+    std::vector<NodeId> valley = nodes(2, 16);
+    std::erase_if(valley, [&](NodeId one) { return std::ranges::count(burnt, one) > 0; });
+    const NodeId gate = valley.back();
+    mesh.cut(FaultKind::partition, burnt);
+    const Mesh::Label open =
+        mesh.submit(truck, {.payload = {'o', 'p', 'e', 'n'}, .targets = {gate}, .topic = "gate"});
+    mesh.run_for(10s);
+    mesh.cut(FaultKind::partition, {truck});
+    mesh.run_for(3min);
+    mesh.heal();
+    mesh.cut(FaultKind::partition, valley);
+    ASSERT_TRUE(mesh.run_until([&] { return is_settled(answer_to(mesh, open).state); }, 2min));
+    ASSERT_EQ(answer_to(mesh, open).state, CommandState::unsent);
+    field.switch_off(burnt);
+    ASSERT_TRUE(field.go_on(gate, valley.size()));
+    mesh.run_for(1min);
+    // known issue: given-up-logged
+    expect_open_bug([&] { EXPECT_THAT(moves_of(mesh, gate), IsEmpty()); });
+}
+
 // Consoles 1 and 2 are at the ends, out of each other's range. The middle has delivered one command more.
 class PausedMiddle : public testing::Test, public Rivals {
 protected:
@@ -120,6 +182,20 @@ TEST_F(PausedMiddle, OfTwoHistoriesAtItsEndsOnlyOneGoesOn) {
     ASSERT_TRUE(mesh.status(node(3)).pause);
     EXPECT_TRUE(accepts(node(1)));
     EXPECT_FALSE(accepts(node(2)));
+}
+
+// The later end cannot tell news under the earlier key from the word of the revoked.
+TEST_F(PausedMiddle, OpenBugTheEndWithTheLaterKeyGivesWayAndTheOtherHasAnAlarm) {
+    office.sign({.new_key = true});
+    ASSERT_TRUE(go_on(node(2), 1));
+    ASSERT_TRUE(accepts(node(1)) && accepts(node(2)));
+    mesh.heal();
+    switch_on(middle);
+    mesh.run_for(12min);
+    ASSERT_TRUE(accepts(node(1)));
+    EXPECT_THAT(mesh.status(node(1)).alarms, Contains(HasSubstr("two sides take commands")));
+    // known issue: later-key-afar
+    expect_open_bug([&] { EXPECT_FALSE(accepts(node(2))); });
 }
 
 }  // namespace

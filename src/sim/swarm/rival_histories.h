@@ -41,6 +41,7 @@ private:
     void bring_all_back();
     [[nodiscard]] std::optional<std::string> find_lag(NodeId keeper);
     void check_accepted(NodeId reader);
+    void check_answers();
 
     const Plot& plot_;
     Mesh& mesh_;
@@ -49,6 +50,7 @@ private:
     Random random_;
     std::vector<NodeId> units_;  // but for the destroyed and the revoked
     std::optional<NodeId> revoked_;
+    std::set<std::pair<NodeId, Digest>> shown_;  // the commands that any unit of any history has delivered
     std::size_t histories_begun_ = 0;
     std::map<std::pair<HistoryName, LogIndex>, LogHash> hashes_;
     std::map<NodeId, LogPosition> delivered_;                     // from its present disk

@@ -346,10 +346,10 @@ TEST_F(TwoHistories, ARivalThatDoesNotGiveWayIsLastingAfterFiveMinutes) {
         unit.work(now);
         let_rival_work();
         exchange();
-        ASSERT_TRUE(now > met + 5min || !unit.watch.has_lasting_rival(now));
+        ASSERT_TRUE(now > met + 5min || !unit.watch.lasting_rival(now));
     }
-    EXPECT_TRUE(unit.watch.has_lasting_rival(now));
-    EXPECT_FALSE(unit.watch.has_lasting_rival(now + 2min));
+    EXPECT_TRUE(unit.watch.lasting_rival(now));
+    EXPECT_FALSE(unit.watch.lasting_rival(now + 5min));
 }
 
 TEST(TwoKeys, DoNotKeepSoundUnitsFromMeeting) {
