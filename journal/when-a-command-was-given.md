@@ -36,3 +36,17 @@ A step of mesh time moves the saved end by its size, since it may make up for a 
 ## A follower's stale lines
 
 A clock reading on each line would let any client work out the wait, but changes every line of the log. The Python client instead reads a line again if it may have waited, which needs only its own clock, and also drops a command that was superseded meanwhile.
+
+## A console whose clock has just stood
+
+`paused-clock-order` is still open. A trial build held each command with a topic until the console had heard a frame after taking it. The pauses were of 1 and 2 s, on 12 seeds. The times are from an urgent command to its acceptance, in 48 tries on 12 idle nodes.
+
+| option | an older "open" won in silence | grid: median, worst | line: median, worst |
+| --- | --- | --- | --- |
+| Stamp at once, as today | 24 of 24 | 0.23 s, 0.55 s | 0.40 s, 1.37 s |
+| Wait for any frame | 0 of 20 | 3.23 s, 9.75 s | 3.72 s, 8.30 s |
+| Probe the neighbours, as `contact` does, and wait for any frame | 0 of 19 | 0.49 s, 1.23 s | 1.03 s, 3.33 s |
+
+So the probe is the cure, and about doubles the delay of a lone command in an idle mesh. It was not landed, for want of time. It still needs a rule for a lone console and for one whose only way is an IP link, and its airtime and its effect on the stories' limits are unmeasured.
+
+The other nine runs ended on another check: just after its step, the paused console gave the other's entry a greatest age that was up to 0.12 s too small. That was not traced.

@@ -31,13 +31,13 @@ protected:
         return reading(start) + ".." + reading(end);
     }
 
-    Dated date(HttpRequest request, Submission submission = {}) {
+    Dated date(const HttpRequest& request, Submission submission = {}) {
         const Given given = dating.date(submission, {request, {"given"}}, request).value();
         return {submission, given};
     }
 
-    Dated first_try(Token token, HttpRequest request) {
-        return date(std::move(request), {.retry_key = key_of(token, {}, 0), .first_try = true});
+    Dated first_try(Token token, const HttpRequest& request) {
+        return date(request, {.retry_key = key_of(token, {}, 0), .first_try = true});
     }
 
     Dating dating;
