@@ -5,7 +5,7 @@ import re
 import pytest
 from audit.launch import launch
 
-# These break on some runs and not on others, so each known issue has a test of its own that always shows it.
+# These rules show known issues, but only on some runs.
 # Both are a true `unknown` that lasts too long. An answer that is false breaks another rule.
 OPEN_BUGS = {"unknown_after_power_cut": "expiry-unknown", "installation_unknown_after_power_cut": "new-unit-unknown"}
 
