@@ -4,6 +4,7 @@ import json
 import os
 import re
 import shutil
+import signal
 import subprocess
 from pathlib import Path
 
@@ -16,6 +17,11 @@ FOLDER = pytest.StashKey()
 
 def pytest_addoption(parser):
     parser.addoption("--program-only", action="store_true", help="leave out the tests that never run the program")
+
+
+def pytest_configure():
+    """A run in the background ignores Ctrl-C, and so would the programs that tests interrupt."""
+    signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
 def pytest_collection_modifyitems(config, items):
