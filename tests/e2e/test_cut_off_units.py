@@ -6,7 +6,6 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 from live_mesh import PATIENCE_S, LiveMesh, LiveNode, eventually
-from open_bug import open_bug, promise
 
 
 def lose_entry(node: LiveNode, index: int) -> None:
@@ -31,7 +30,6 @@ def test_a_reader_goes_on_from_an_entry_that_no_node_can_refill(lone_console: Li
     assert read_after(rest[0]["hash"]).status == 503
 
 
-@open_bug  # known issue: reader-stuck
 def test_a_reader_goes_on_from_a_lost_entry_that_shares_its_signature_with_the_next(lone_console: LiveNode) -> None:
     def packed() -> list[dict]:
         with ThreadPoolExecutor(16) as pool:
@@ -41,7 +39,15 @@ def test_a_reader_goes_on_from_a_lost_entry_that_shares_its_signature_with_the_n
     read = eventually(packed)[0]
     lone_console.send(b"later", wait="delivered")
     lose_entry(lone_console, read["index"])
-    promise(lone_console.call("GET", "/v1/log", stale="true", after=read["cursor"]).status == 200)
+
+    def read_on():
+        return lone_console.call("GET", "/v1/log", stale="true", after=read["cursor"])
+
+    assert read_on().status == 503
+    lone_console.mesh.outlast(61)
+    eventually(lambda: read_on().status == 200)
+    lines = read_on().lines
+    assert (lines[0]["verdict"], lines[-1]["text"], lines[-1]["verdict"]) == ("unknown", "later", "applies")
 
 
 def test_a_damaged_entry_holds_up_no_inbox_and_the_command_that_it_leaves_in_doubt_comes_with_its_repair(

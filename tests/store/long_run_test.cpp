@@ -300,6 +300,19 @@ TEST_F(LongRun, OpenBugALostJournalMakesAStartCopyALongLog) {
     expect_open_bug([&] { EXPECT_FALSE(fs::exists(folder / "damaged-node.db")); });
 }
 
+TEST_F(LongRun, OpenBugALostStrayBringsBackTheEntryThatItReplaced) {
+    open(image).write(batch_of_entries(1, long_log));
+    copy_folder(image, folder);
+    overwrite(folder / "node.db", fs::file_size(folder / "node.db") - page, std::string(page, '\0'));
+    const Bytes newer{'j', 'u', 'd', 'g', 'e', 'd'};
+    open(folder).write({.entries = {{5, newer}, {long_log + 1, entry_at(1)}}});
+    ASSERT_EQ(open(folder).read_entry(5), newer);
+    overwrite(folder / "node.db", content_of(folder / "node.db").find("judged") / page * page,
+              std::string(page, '\0'));
+    const Store store = open(folder);
+    expect_open_bug([&] { EXPECT_NE(store.read_entry(5), entry_at(5)); });  // known issue: outdated-entry
+}
+
 TEST_F(LongRun, RecordsThatWereHandedOverOutlastARebuild) {
     WriteBatch first = batch_of_entries(1, 1000);
     first.records.insert({{"bulk/kept", Bytes{1}}, {"bulk/changed", Bytes{2}}, {"bulk/erased", Bytes{3}}});

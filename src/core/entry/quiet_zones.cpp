@@ -2,6 +2,7 @@
 
 #include <xxhash.h>
 
+#include <functional>
 #include <ranges>
 
 #include "core/entry/address.h"

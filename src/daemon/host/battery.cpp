@@ -1,6 +1,7 @@
 #include "daemon/host/battery.h"
 
 #include <fstream>
+#include <functional>
 #include <ranges>
 #include <thread>
 

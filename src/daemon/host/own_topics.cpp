@@ -266,6 +266,16 @@ void OwnTopics::look_soon() {
     }
 }
 
+// The node keeps only its latest outcomes, of any topic. Those that hold must stay among them.
+void OwnTopics::keep_outcomes(const Node& node) {
+    for (auto& [index, wanted] : wanted_) {
+        if (wanted.is_done) {
+            recall_done(index);
+        }
+        wanted.is_done |= node.reported_outcome(index) == Outcome::done;
+    }
+}
+
 void OwnTopics::look(Node& node, Instant now) {
     if (!is_battery_posted_) {
         state_.battery_percent = gauge_.level();
@@ -291,13 +301,7 @@ void OwnTopics::look(Node& node, Instant now) {
             index = 0;
         }
     }
-    // The node keeps only its latest outcomes, of any topic. Those that hold must stay among them.
-    for (auto& [index, wanted] : wanted_) {
-        if (wanted.is_done) {
-            recall_done(index);
-        }
-        wanted.is_done |= node.reported_outcome(index) == Outcome::done;
-    }
+    keep_outcomes(node);
     for (const std::string& topic : topics_of_kind(kind())) {
         if (readiness(topic, false).has_value()) {
             topics.emplace(topic, 0);

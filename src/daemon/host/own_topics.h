@@ -66,6 +66,7 @@ private:
     [[nodiscard]] std::string kind() const;
     void tell_position();
     void gather_positions();
+    void keep_outcomes(const Node& node);
     void look_soon();
     void look(Node& node, Instant now);
     [[nodiscard]] std::optional<bool> readiness(const std::string& topic, bool has_command) const;

@@ -17,6 +17,7 @@ namespace {
 
 constexpr std::string_view first_proven_prefix = "proof/first/";
 constexpr std::string_view takeover_prefix = "proof/takeover/";
+constexpr const char* look_key = "proof/look-from";
 constexpr const char* unchecked_key = "proof/unchecked";  // empty if the node ran without keys
 
 std::string takeover_record(NodeId console, const Holder& holder) {
@@ -97,6 +98,9 @@ Verifier::Verifier(const NodeConfig& config, const Trust& trust, const Records& 
 }
 
 void Verifier::start(const Records& records, Log& log, AdminChain& orders) {
+    looks_from_ = number_at(records, look_key, log_index_max);
+    is_look_saved_ = is_looking();
+    look_on(log);
     if (const std::optional<LogIndex> saved = number_at(records, unchecked_key, log_index_max)) {
         unchecked_ = *saved;
         return;
@@ -140,6 +144,14 @@ void Verifier::note_proof(NodeId console, LogIndex index) {
 }
 
 void Verifier::on_prefix(LogIndex index, const StoredEntry& entry, Log& log) {
+    if (looks_from_) {
+        looks_from_ = std::min(*looks_from_, index);  // they count only in their order
+    } else {
+        take(index, entry, log);
+    }
+}
+
+void Verifier::take(LogIndex index, const StoredEntry& entry, Log& log) {
     late_proofs_.on_prefix(index, entry);
     const ProofKind kind = awaits_takeover(entry.console, index) ? proof_kind_of(entry) : ProofKind::none;
     if (kind != ProofKind::signature && kind != ProofKind::in_pack) {
@@ -158,11 +170,31 @@ void Verifier::on_prefix(LogIndex index, const StoredEntry& entry, Log& log) {
 }
 
 void Verifier::look_again(LogIndex order, Log& log) {
-    for (LogIndex index = std::max(log.first_index(), order + 1); index <= log.state().judged.index;
-         ++index) {
+    const bool was_looking = is_looking();
+    looks_from_ = std::min(looks_from_.value_or(end_of_log), order + 1);
+    if (!was_looking) {
+        look_on(log);
+    }
+    if (looks_from_) {  // a restart begins here again
+        writes_.put(look_key, number_record(*looks_from_));
+        is_look_saved_ = true;
+    }
+}
+
+void Verifier::look_on(Log& log) {
+    if (!looks_from_) {
+        return;
+    }
+    LogIndex index = std::max(*looks_from_, log.first_index());
+    for (std::size_t reads = 0; index <= log.state().judged.index && reads < config_.caps.judging_work;
+         ++index, ++reads) {
         if (const std::optional<StoredEntry> stored = log.entry_store().peek(index)) {
-            on_prefix(index, *stored, log);
+            take(index, *stored, log);
         }
+    }
+    looks_from_ = index <= log.state().judged.index ? std::optional{index} : std::nullopt;
+    if (!looks_from_ && std::exchange(is_look_saved_, false)) {
+        writes_.erase(look_key);  // this also wakes the readers
     }
 }
 
@@ -237,6 +269,10 @@ std::optional<ProofCheck> Verifier::check_of(const Entry& entry, Log& log) const
     const std::optional<PublicKey> console = trust_.console_key(entry.console, entry.index);
     if (trust_.lacks_orders() || (!console && trust_.may_lack_orders())) {
         return Finding::unknown;
+    }
+    if (looks_from_ &&
+        (is_of_replaced_unit(entry, log) || late_proofs_.mac_of(entry) >= LateProofs::Mac::awaited)) {
+        return std::nullopt;
     }
     if (is_of_replaced_unit(entry, log)) {
         return Finding::forged;

@@ -21,6 +21,9 @@ public:
     void on_prefix(LogIndex index, const StoredEntry& entry, Log& log);
     // Call it when the chain has gained an order at that index, which the prefix may have passed.
     void look_again(LogIndex order, Log& log);
+    // In a long log that takes more turns. It then checks no entry whose proof the rest could change.
+    [[nodiscard]] bool is_looking() const { return looks_from_.has_value(); }
+    void look_on(Log& log);
 
     // Nothing while another entry of its pack is missing.
     [[nodiscard]] std::optional<ProofCheck> check_of(const Entry& entry, Log& log) const;
@@ -41,6 +44,7 @@ public:
     }
 
 private:
+    void take(LogIndex index, const StoredEntry& entry, Log& log);
     void note_proof(NodeId console, LogIndex index);
     [[nodiscard]] bool predates_proofs(const Entry& entry, bool is_console) const;
     [[nodiscard]] bool is_strong_enough(const Entry& entry) const;
@@ -63,6 +67,8 @@ private:
     std::set<std::pair<NodeId, LogIndex>> takeovers_;
     // So many were handed over before this node had keys. Applications have passed them over for good.
     LogIndex unchecked_ = 0;
+    std::optional<LogIndex> looks_from_;
+    bool is_look_saved_ = false;
 };
 
 }  // namespace emberline

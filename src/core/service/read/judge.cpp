@@ -50,7 +50,9 @@ Reading Judge::read(Instant now, LogIndex index, const Interest& interest) const
     const bool wants_proof =
         interest.proves_all || entry->console == self || std::ranges::count(entry->targets, self) > 0;
     std::optional<ProofCheck> check = wants_proof ? proof_check(*entry) : Finding::unproven;
-    if (!check) {
+    if (!check && lacks_pack_for_good(now, *entry)) {
+        check = Finding::unknown;
+    } else if (!check) {
         return NotYet::lacks_context;
     }
     entry->awaits_proof = entry->verdict == Verdict::applies && !is_superseded_at(*entry, self) &&
@@ -62,6 +64,15 @@ Reading Judge::read(Instant now, LogIndex index, const Interest& interest) const
     }
     const Freshness age = freshness(now, *entry);
     return Delivery{std::move(*entry), std::move(*check), age};
+}
+
+// Its signature covers an entry that nobody may have any more, and that must not hold up the later commands.
+bool Judge::lacks_pack_for_good(Instant now, const Entry& entry) const {
+    constexpr Duration patience = std::chrono::seconds{60};
+    const std::optional<Instant> since =
+        from_.refill_stood_since != nullptr ? *from_.refill_stood_since : std::nullopt;
+    return since && now - *since >= patience && !from_.verifier.is_looking() &&
+           !from_.verifier.check_of(entry, from_.log);
 }
 
 // An application gives up for good what reads `unknown`. But an entry that every log has lost must not hold

@@ -24,6 +24,7 @@ public:
         // Empty at a stopped node. That has no time, and says `unknown` where a running one would wait.
         std::function<Freshness(Instant, const Entry&)> gauge_age;
         const ProofWait* proof_wait = nullptr;  // likewise
+        const std::optional<Instant>* refill_stood_since = nullptr;
     };
 
     explicit Judge(Sources sources)
@@ -43,6 +44,7 @@ public:
 
 private:
     [[nodiscard]] bool is_running() const { return static_cast<bool>(from_.gauge_age); }
+    [[nodiscard]] bool lacks_pack_for_good(Instant now, const Entry& entry) const;
     [[nodiscard]] bool may_await_refill(const Entry& entry) const;
 
     Sources from_;

@@ -94,6 +94,29 @@ TEST_F(AtAReplacement, OnlyItsOwnConsoleCanSignForAnEntry) {
     EXPECT_EQ(finding_at(thiefs), Finding::unproven);
 }
 
+TEST_F(AtAReplacement, ALongLogIsLookedAtAgainInShortTurnsAndNoEntryIsCalledUnprovenMeanwhile) {
+    constexpr std::size_t work_max = 8;
+    const LogIndex close = command(old_key, 1);
+    enrol();
+    for (std::size_t count = 0; count < 10 * work_max; ++count) {
+        order({.payload = {1}});
+    }
+    sign_for(close, sender, sender);
+    rig.config.caps.judging_work = work_max;
+    Verifier{rig.config, trust, {}, *rig.writes}.look_again(0, *rig.log);
+    rig.sync();
+
+    Verifier restarted{rig.config, trust, {}, *rig.writes};
+    restarted.start(rig.disk.records, *rig.log, chain);
+    int turns = 0;
+    for (; restarted.is_looking(); ++turns) {
+        EXPECT_FALSE(restarted.check_of(entry_at(close), *rig.log));
+        restarted.look_on(*rig.log);
+    }
+    EXPECT_EQ(turns, 9);
+    EXPECT_EQ(run_check(restarted.check_of(entry_at(close), *rig.log).value()), Finding::authentic);
+}
+
 TEST_F(AtAReplacement, AForgedCopyMakesNoCommandARepeat) {
     enrol();
     command(old_key, 1);
