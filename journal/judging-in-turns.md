@@ -15,7 +15,7 @@ A command's rivals are all that were stamped since it was given, which may be th
 - **A zone is looked up once** for a run of its commands with no admin record between them.
 - **Slices.** A call does 2,048 reads' work at most. The node goes on with up to 16 unfinished searches between other events, and wakes the readers. Readers of many entries share one such allowance for a turn. A prompt command always has enough.
 - **A unit's wanted position** rests on up to 256 commands, each with a queue behind it. That search also goes on in later turns, and a row of the table waits 5 s for it.
-- **Doubtful answers are kept too,** with a digest of what the node lacked: its gaps, its roster and its renewed verdicts. They are void once that changes.
+- **Doubtful answers are kept too,** with a digest of what the node lacked: its gaps, its roster and its renewed verdicts. They are void once that changes. At first any gap counted, and the tester of the fix pointed out that a long refill would then void every search. So only those before the entry do.
 - **The simulator sets no allowance,** since its turns take no time. So the stories' luck is unchanged.
 
 The tester's relays took over 60 s and 165 MB. They now take under a second and 4 MB, with a cut and with an undated command.

@@ -35,7 +35,7 @@ public:
     }
     [[nodiscard]] bool knows_all_members(const Entry& /*entry*/) const override { return true; }
     [[nodiscard]] bool begins_incident(const Entry& /*entry*/) const override { return false; }
-    [[nodiscard]] std::uint64_t knowledge() const override { return 0; }
+    [[nodiscard]] std::uint64_t knowledge(LogIndex /*through*/) const override { return 0; }
 
 private:
     Reader read_;

@@ -53,8 +53,9 @@ public:
     [[nodiscard]] virtual std::vector<NodeId> members(const Entry& entry) const = 0;
     [[nodiscard]] virtual bool knows_all_members(const Entry& entry) const = 0;
     [[nodiscard]] virtual bool begins_incident(const Entry& entry) const = 0;
-    // While it stays the same, this node has learnt nothing that it could not tell.
-    [[nodiscard]] virtual std::uint64_t knowledge() const = 0;
+    // While it stays the same, this node has learnt nothing that it could not tell of the entries up to that
+    // one.
+    [[nodiscard]] virtual std::uint64_t knowledge(LogIndex through) const = 0;
 };
 
 }  // namespace emberline

@@ -58,7 +58,7 @@ std::size_t StandingSearch::step() {
         walks_.clear();
         begin_walk(entry_.index, UnitList{past_.members(entry_)});
         result_.lacks_members = !past_.knows_all_members(entry_);
-        result_.basis = result_.lacks_members ? Basis{past_.knowledge()} : std::nullopt;
+        result_.basis = result_.lacks_members ? knowledge() : std::nullopt;
         work_ += walks_.back().open.size() / lookups_per_read;
     } else if (walks_.back().open.empty()) {
         end_walk(*entry);
@@ -162,7 +162,7 @@ StandingSearch::Reach StandingSearch::reach_of(const Entry& rival, const UnitLis
     }
     work_ += units.size() / lookups_per_read;
     if (!unknown.empty() && !result_.basis) {
-        result_.basis = past_.knowledge();  // this is used again
+        result_.basis = knowledge();  // this is used again
     }
     last = {rival, units, {units.part(std::move(members)), units.part(std::move(unknown))}};
     return last.reach;
@@ -206,7 +206,7 @@ bool StandingSearch::meet_rival(const Entry& rival, const UnitList& units) {
 void StandingSearch::doubt(const UnitList& units) {
     walks_.back().doubted = walks_.back().doubted | units;
     if (!units.empty() && !result_.basis) {
-        result_.basis = past_.knowledge();
+        result_.basis = knowledge();
     }
 }
 

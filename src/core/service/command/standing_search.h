@@ -15,8 +15,12 @@ namespace emberline {
 // stands. That may rest on their own rivals, and so on through a whole quarrel, so this keeps its own stack.
 class StandingSearch {
 public:
-    // Past::knowledge() when the first doubt was met. Nothing if none was, so that no news can change it.
-    using Basis = std::optional<std::uint64_t>;
+    struct Knowledge {
+        LogIndex through = 0;
+        std::uint64_t digest = 0;
+    };
+    // As it was when the first doubt was met. Nothing if none was, so that no news can change the answer.
+    using Basis = std::optional<Knowledge>;
 
     // What other searches have found.
     struct Memory {
@@ -66,6 +70,7 @@ private:
     void meet(const Entry& entry, LogIndex index, const UnitList& units);
     // False if the rival must be judged first.
     [[nodiscard]] bool meet_rival(const Entry& rival, const UnitList& units);
+    [[nodiscard]] Basis knowledge() const { return Knowledge{entry_.index, past_.knowledge(entry_.index)}; }
     void doubt(const UnitList& units);
     void close(const UnitList& units);
     void begin_walk(LogIndex index, UnitList units);

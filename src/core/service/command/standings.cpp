@@ -46,7 +46,7 @@ Standings::Question Standings::question_of(const Entry& entry) {
 }
 
 bool Standings::still_holds(StandingSearch::Basis basis) const {
-    return !basis || *basis == past_.knowledge();
+    return !basis || basis->digest == past_.knowledge(basis->through);
 }
 
 StandingSearch Standings::search_for(const Entry& entry) {

@@ -73,16 +73,19 @@ bool KnownPast::begins_incident(const Entry& entry) const {
     return emberline::begins_incident(config_.credentials.authority, entry.index, entry.payload);
 }
 
-std::uint64_t KnownPast::knowledge() const {
+// A refill of later entries must not keep voiding a long search.
+std::uint64_t KnownPast::knowledge(LogIndex through) const {
     const LogState& state = log_.state();
     std::vector<std::uint64_t> facts{log_.verdicts_renewed(),
                                      log_.unfiled_through(),
-                                     state.judged.index < state.tip.index ? state.judged.index : end_of_log,
+                                     std::min(state.judged.index, through),
                                      roster_.watch().may_lack_some() ? 1U : 0U,
                                      roster_.revision(),
                                      roster_.chain().digest_through(end_of_log)};
     for (const IndexRange gap : state.gaps.ranges()) {
-        facts.insert(facts.end(), {gap.first, gap.last});
+        if (gap.first <= through) {
+            facts.insert(facts.end(), {gap.first, gap.last});
+        }
     }
     return XXH3_64bits(facts.data(), facts.size() * sizeof(std::uint64_t));
 }

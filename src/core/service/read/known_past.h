@@ -20,7 +20,7 @@ public:
     [[nodiscard]] std::vector<NodeId> members(const Entry& entry) const override;
     [[nodiscard]] bool knows_all_members(const Entry& entry) const override;
     [[nodiscard]] bool begins_incident(const Entry& entry) const override;
-    [[nodiscard]] std::uint64_t knowledge() const override;
+    [[nodiscard]] std::uint64_t knowledge(LogIndex through) const override;
 
 private:
     const NodeConfig& config_;

@@ -71,7 +71,11 @@ public:
     }
     bool knows_all_members(const Entry& /*entry*/) const override { return !only_of; }
     bool begins_incident(const Entry& entry) const override { return is_incident(entry); }
-    std::uint64_t knowledge() const override { return skipped + damaged.size() + unjudged.size(); }
+    std::uint64_t knowledge(LogIndex through) const override {
+        const auto counts = [&](LogIndex index) { return index <= through; };
+        return skipped + static_cast<std::uint64_t>(std::ranges::count_if(damaged, counts) +
+                                                    std::ranges::count_if(unjudged, counts));
+    }
 
     std::vector<Entry> log;
     LogIndex skipped = 0;

@@ -67,6 +67,18 @@ TEST_F(KnownPast, AnOlderCommandStaysSupersededThroughARestartAndARefill) {
     EXPECT_FALSE(judged(older).may_be_superseded);
 }
 
+TEST_F(KnownPast, OnlyTheGapsBeforeAnEntryVoidWhatWasFoundOfIt) {
+    GossipStore gossip;
+    const NodeRoster roster{config, Recovered{node.disk.records}, *node.log, *node.writes, gossip};
+    const service::KnownPast past{config, *node.log, roster};
+    const std::uint64_t before = past.knowledge(50);
+    node.grow_to(110);
+    node.log->entry_store().mark_damaged(60);
+    EXPECT_EQ(past.knowledge(50), before);
+    node.log->entry_store().mark_damaged(40);
+    EXPECT_NE(past.knowledge(50), before);
+}
+
 TEST_F(KnownPast, AnExportFromAFolderWithDamagedRecordsStillSaysWhereAnEntryIsSuperseded) {
     give(1000);
     const LogIndex older = give(500);
