@@ -85,6 +85,9 @@ public:
     // Somebody looks at this console's table of units. One who is `eager` waits for the census, and wants a
     // newer one.
     void want_census(Instant now, bool eager);
+    // Somebody at this console looks at an entry, and lacks the outcomes of `open`. fate_of() tells what
+    // comes.
+    void want_outcomes(Instant now, const Entry& entry, std::span<const Receipt> open);
     // Any node calls a new census. roll() has those who answer it, rising, once it has ended.
     void call_roll(Instant now);
     void want_links(Instant now);  // at a console: ask every unit whom it hears

@@ -178,8 +178,10 @@ def test_waiting_jobs_leave_a_connection_for_a_close(trucks, browser, tabs):  # 
     """The console is cut off, and each job is told to wait for an hour."""
     base = trucks[0]
     cut_off(base)
+    handles = []
     for tab in range(tabs):
         browser.switch_to.new_window()
+        handles.append(browser.current_window_handle)
         open_board(browser, base)
         browser.execute_script("""const real = window.fetch;
             window.fetch = (path, options) => real(path.replace("sectors?", "sectors?timeout_s=3600&"), options);""")
@@ -193,7 +195,7 @@ def test_waiting_jobs_leave_a_connection_for_a_close(trucks, browser, tabs):  # 
     press(browser, row(6))
     press(browser, "#actions [value=close]")
     eventually(lambda: any(command["text"] == "close" for command in base.call("GET", "/v1/commands").lines))
-    browser.switch_to.window(browser.window_handles[1])
+    browser.switch_to.window(handles[0])
     await_text(browser, "#owed", "Take s00")
 
 

@@ -7,8 +7,9 @@ import uuid
 import pytest
 from crew_site import PLANS, CrewSite, await_run, table_of
 from live_mesh import PATIENCE_S, eventually
-from pages import await_text, is_wider_than_phone, text_of
+from pages import await_text, is_wider_than_phone, text_of, texts_of
 from test_board import open_board, press
+from test_console_page_faults import boot
 from test_python_client import client  # noqa: F401
 
 ALL_DONE = [{"siren-3": "done"}, {"siren-4": "done"}, {"gate-5": "done", "gate-6": "done"}]
@@ -138,6 +139,36 @@ def test_a_second_console_shows_the_same_table_after_the_first_has_burnt(site):
     second = await_run(truck, "done")
     assert (second["id"], table_of(second)) == (first["id"], ALL_DONE)
     assert len(truck.call("GET", "/v1/log").lines) == 6
+
+
+@pytest.mark.parametrize("is_emptied", [False, True])
+def test_any_console_asks_for_the_outcomes_that_it_shows_and_makes_no_command_for_that(site, browser, is_emptied):
+    """The sender stays in reach, or is the one that has lost its tickets."""
+    base, truck = site.consoles
+    site.plans.write_text(PLANS + "now,zone:canyon,sound,\nnow,zone:ridge,sound,\nnow,zone:town,close,\n")
+    base.call("POST", "/v1/runs", plan="now")
+    await_run(base, "done")
+    base.send("stop", targets="zone:canyon,zone:ridge", wait="confirmed")
+    base.send("open", targets="zone:town", wait="confirmed")
+    watcher = base if is_emptied else truck
+    if is_emptied:
+        boot(base, emptied=True)
+    open_board(browser, watcher)
+    await_text(browser, "#runs h2", "done")
+    assert table_of(await_run(watcher, "done")) == ALL_DONE
+    assert watcher.call("GET", "/v1/commands").lines == []
+
+
+def test_a_console_whose_sender_has_burnt_shows_no_step_as_its_own_command(site, browser):
+    base, truck = site.consoles
+    truck.log(base.call("POST", "/v1/runs", plan="slow").json["steps"][-1]["index"])
+    base.kill()
+    eventually(lambda: base.id not in truck.status()["sources"])
+    truck.send("close", targets="gate-5", wait="confirmed")
+    open_board(browser, truck)
+    await_text(browser, "#runs", "gate-6 · waiting")
+    assert texts_of(browser, "#recent .payload") == ["close"]
+    assert [command["text"] for command in truck.call("GET", "/v1/commands").lines] == ["close"]
 
 
 def test_two_consoles_finish_a_half_sent_plan_at_once_and_each_step_is_carried_out_once(site):

@@ -78,6 +78,14 @@ def test_a_run_is_not_called_off_while_a_retired_unit_may_hold_its_step(site, cl
     assert re.search("gate-6 +failed: it is retired", told)
 
 
+def test_a_siren_that_was_retired_after_it_had_reported_fails_no_call_off(site, cli):  # noqa: F811
+    base = site.consoles[0]
+    site.plans.write_text("plan,to,action,start_s\nhorns,zone:canyon,sound,\nhorns,zone:ridge,sound,\n")
+    cli("run", "horns", "--data", base.data, "--timeout", PATIENCE_S)
+    change_roster(site, cli, "--retire", site.units[1].id)
+    assert cli("run", "--call-off", "--data", base.data, "--timeout", PATIENCE_S, "--json")["state"] == "called off"
+
+
 def test_a_step_that_a_cut_off_truck_finishes_undoes_no_close_that_it_has_missed(site):  # noqa: F811
     base, truck = site.consoles
     truck.log(send_head(base, 7, LET_OUT)["index"])

@@ -170,33 +170,12 @@ void RunRoutes::make_tables(const ExchangePointer& exchange, std::deque<RunId> r
                    Node& node, Instant now) mutable {
         if (const Run* const run = runs_.last({runs.front()})) {
             table_.refresh(*run);
-            seek_receipts(*run, node, now);
+            table_.want_outcomes(*run, node, now);
             tables.push_back(document(*run, doubt, now));
         }
         runs.pop_front();
         make_tables(exchange, std::move(runs), doubt, std::move(then), std::move(tables));
     });
-}
-
-// Receipts go to a command's sender, and the others learn of them by a census. If the sender is gone, this
-// console takes its place: a try of a logged command sends nothing, and asks for the first one's receipts.
-void RunRoutes::seek_receipts(const Run& run, Node& node, Instant now) {
-    const auto is_awaited = [&](const auto& each) {
-        return each.second.console != host_.config().id && table_.is_open(each.second);
-    };
-    if (std::ranges::none_of(run.sent, is_awaited) && std::ranges::none_of(run.call_offs, is_awaited)) {
-        return;
-    }
-    node.want_census(now, false);
-    const bool is_gone = std::ranges::count(node.status(now).sources, run.head.console) == 0;
-    for (const auto& [place, entry] : run.sent) {
-        if (is_gone && entry.giver && !entry.if_quiet_since && table_.is_open(entry) &&
-            adopted_.insert(entry.hash).second) {
-            Errand errand = step_errand(run.id, place, run.plan.steps[place]);
-            errand.options.insert({{"wait", "queued"}, {"expiry_s", "1"}, {"waited_s", "2"}});  // never anew
-            errands_.send({}, std::move(errand), [](const ErrandEnd&) {});
-        }
-    }
 }
 
 CheckedPlan RunRoutes::chosen_plan(const QueryOptions& options) const {

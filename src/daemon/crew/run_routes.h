@@ -40,7 +40,6 @@ private:
     // Makes the tables of those that it still has, and gives them in that order.
     void make_tables(const ExchangePointer& exchange, std::deque<RunId> runs, Doubt doubt,
                      std::function<void(Document)> then, Document tables);
-    void seek_receipts(const Run& run, Node& node, Instant now);
     // Answers with the run, and with why the log lacks any of the steps at `places`, whose `ends` these are.
     void answer_sent(const ExchangePointer& exchange, const Run& run, Doubt doubt, Instant now,
                      const std::vector<std::size_t>& places, std::span<const ErrandEnd> ends);
@@ -63,7 +62,6 @@ private:
     Runs runs_;
     KindReader reader_;
     RunTable table_;
-    std::set<LogHash> adopted_;
 };
 
 }  // namespace emberline

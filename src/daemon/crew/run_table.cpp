@@ -65,7 +65,12 @@ Duration start_of(const Entry& entry) {
 }  // namespace
 
 void RunTable::Cell::learn(ReceiptState news, const std::string& its_reason) {
-    receipt = std::max(receipt, news);
+    // A unit's report outranks the log's word that another command holds.
+    const auto rank = [](ReceiptState state) {
+        const bool is_cancelled = state == ReceiptState::cancelled;
+        return std::pair{is_cancelled ? ReceiptState::delivered : state, is_cancelled};
+    };
+    receipt = std::ranges::max(receipt, news, {}, rank);
     reason = reason.empty() ? its_reason : reason;
     if (receipt == ReceiptState::done && was_open && !heard) {
         heard = std::chrono::floor<DayTime::duration>(std::chrono::system_clock::now());
@@ -111,6 +116,26 @@ void RunTable::refresh(const Run& run) {
     };
     std::ranges::for_each(run.sent, learn);
     std::ranges::for_each(run.call_offs, learn);
+}
+
+void RunTable::want_outcomes(const Run& run, Node& node, Instant now) {
+    const auto want = [&](const auto& each) {
+        const auto& [place, entry] = each;
+        // A unit that has an early step has no more to say, until that is called off.
+        const bool waits = may_be_early(entry, now) && !run.call_offs.contains(place);
+        std::vector<Receipt> open;
+        for (const auto& [unit, cell] : cells_of(entry)) {
+            if (cell.receipt < (waits ? ReceiptState::delivered : ReceiptState::done) && !is_retired(unit)) {
+                open.push_back({unit, cell.receipt});
+            } else if (cell.receipt == ReceiptState::cancelled && !waits && !is_retired(unit) &&
+                       may_be_safe(entry.topic, entry.payload)) {
+                open.push_back({unit, ReceiptState::delivered});  // it may be carried out all the same
+            }
+        }
+        node.want_outcomes(now, entry, open);
+    };
+    std::ranges::for_each(run.sent, want);
+    std::ranges::for_each(run.call_offs, want);
 }
 
 // A step that the log lacks may still be on its way, to the units that it had when the run began, or has now.
@@ -183,6 +208,9 @@ std::vector<NodeId> RunTable::may_act(const Run& run, std::size_t place) {
     Cells cells = run.plan.is_test ? Cells{} : cells_of(run, place);
     std::erase_if(cells, [&](const auto& each) {
         const ReceiptState receipt = each.second.receipt;
+        if (receipt >= ReceiptState::done && is_retired(each.first)) {
+            return true;
+        }
         return receipt == ReceiptState::cancelled ? is_unsafe : receipt >= ReceiptState::done && !lasts;
     });
     for (auto [call_off, end] = run.call_offs.equal_range(place); call_off != end; ++call_off) {

@@ -17,6 +17,9 @@ public:
     [[nodiscard]] Document document(const Run& run, Instant now);
     // Learns what the node has heard. The others go by that.
     void refresh(const Run& run);
+    // Has the node ask for those that it lacks. Receipts go only to a command's sender, and a census tells
+    // only of each unit's last commands.
+    void want_outcomes(const Run& run, Node& node, Instant now);
     // Whether a unit may yet report on it.
     [[nodiscard]] bool is_open(const Entry& entry);
     // Of the time since its stamp. An unknown part counts for nothing, so no start is taken for past too
@@ -43,7 +46,7 @@ private:
     // A unit tells a census only its last outcomes, so the earlier ones are kept here.
     [[nodiscard]] Cells& cells_of(const Entry& entry);
     [[nodiscard]] Cells cells_of(const Run& run, std::size_t place);
-    // As to_call_off(), with the retired, which no command reaches.
+    // As to_call_off(), with the retired that have not reported, which no command reaches.
     [[nodiscard]] std::vector<NodeId> may_act(const Run& run, std::size_t place);
     [[nodiscard]] bool is_retired(NodeId unit) const { return host_.node().roster().holder(unit).is_retired; }
     [[nodiscard]] Document row(const Step& step, const Entry* entry, const Cells& cells, bool is_called_off,

@@ -136,7 +136,8 @@ ReceiptRequest ReceiptRequests::choose(const ReceiptRequest& overdue) {
     return chosen;
 }
 
-ReceiptRequest ReceiptRequests::look(Instant now, const ReceiptRequest& open, LogIndex tip, Duration excess) {
+ReceiptRequest ReceiptRequests::look(Instant now, const ReceiptRequest& open, LogIndex tip, Duration excess,
+                                     const std::function<bool(const OpenReceipt&)>& must_wait) {
     next_look_ = open.empty() ? std::nullopt : std::optional{now + look_gap};
     follow(now, open);
     ReceiptRequest overdue;
@@ -151,6 +152,10 @@ ReceiptRequest ReceiptRequests::look(Instant now, const ReceiptRequest& open, Lo
     }
     if (overdue.empty()) {
         gap_ = {};
+        return {};
+    }
+    std::erase_if(overdue, [&](const OpenReceipt& one) { return must_wait && must_wait(one); });
+    if (overdue.empty()) {
         return {};
     }
     const bool has_news = std::ranges::any_of(overdue, [&](const OpenReceipt& one) { return is_new(one); });

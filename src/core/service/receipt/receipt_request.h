@@ -18,9 +18,10 @@ public:
     void count_answer(Instant now);
     [[nodiscard]] std::optional<Instant> next_deadline() const { return next_look_; }
     // Takes every receipt that is not final, oldest first, and returns those to ask for now. `excess`
-    // is that of the FloodPace.
+    // is that of the FloodPace. One that `must_wait` is not asked for, and ends no backoff.
     [[nodiscard]] ReceiptRequest look(Instant now, const ReceiptRequest& open, LogIndex tip,
-                                      Duration excess = {});
+                                      Duration excess = {},
+                                      const std::function<bool(const OpenReceipt&)>& must_wait = {});
 
 private:
     // A target, and whether it is asked only for outcomes.

@@ -44,6 +44,8 @@ public:
 
     [[nodiscard]] ReceiptWriter& writer() { return writer_; }
     [[nodiscard]] const ReceiptWriter& writer() const { return writer_; }
+    [[nodiscard]] ReceiptDesk* desk() { return desk_ ? &*desk_ : nullptr; }
+    [[nodiscard]] const ReceiptDesk* desk() const { return desk_ ? &*desk_ : nullptr; }
     [[nodiscard]] const ReceiptBoard& board() const { return board_; }
     [[nodiscard]] const OwnCommands& own_commands() const { return own_commands_; }
 
