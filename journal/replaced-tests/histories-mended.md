@@ -12,5 +12,5 @@
 | The audit's causes for a dropped command | `unsent` has one more: its time had run out, and it had been stamped. That it is never delivered is checked as before. |
 | `AnEmptiedUnitBringsTheMeshNoEventOfTheDrill` | The drill's event is raised during the drill. It was raised afterwards, which is the input of the test of `stray-event`, and the two demanded opposite answers. |
 | A test of `revoke --json` | For a console the answer has `left_in_force`, which it now checks too. |
-| The search's operator | It hands the register's open orders to a console whenever they are not in force, as the manual says. It did so only after a revocation in the last act. Seed 7700000681 of 4.0.0 failed with every unit in one history and delivering, since an earlier order had been logged only in the history that halted. All must still take effect. |
+| The search's operator | As the tools do, it hands a console every order that its log lacks, confirmed or not. Seed 8120000065 failed with every unit in one history and delivering, since a confirmed order had been logged only in the history that halted. It passes with this change alone. Seed 7700000681 of 4.0.0 ends in the same way, and was not replayed with it. Every order must still take effect. |
 | The search's last act | Stricter: it also sends commands that expire, and checks every ticket at the end. |
