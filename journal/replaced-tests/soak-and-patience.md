@@ -14,3 +14,5 @@ No seed, load or fault changed. These changes await a reader who did not write t
 | `eventually()`, and the patience of the audit and the drill | Seconds on the wall. | The same seconds, on the wall and in the mesh. | [They only end a hang](../steady-tests.md). |
 | `test_requests_that_reach_a_frozen_console…` | One of two scenes, by luck. | Both, with the same assertions. | |
 | `test_a_command_that_the_mesh_held_up…` | It passes though no gate had to refuse. | Unchanged. A new test beside it has the command logged in time, and demands the gate's own refusal. | |
+| `keyless_in_doubt` | The test ignored it. | The checker judges it on every run, and the test passes over it. | It found [an open bug](../bugs/keyless-doubt-outlasts-a-restart.md), in one run of about 45. |
+| `test_a_waiting_request_keeps_its_command…` | It took the first of nine threads' commands for the oldest, and failed when that thread was held up. | That command goes first, alone. The count and the assertions are the same. | |

@@ -64,7 +64,8 @@ def test_a_waiting_request_keeps_its_command_however_many_others_settle(lone_con
     with ThreadPoolExecutor(9) as pool:
         waiting = pool.submit(lone_console.submit, b"open", **options)
         lone_console.log(1)
-        others = list(pool.map(lambda _: lone_console.submit(b"drone", expiry_s=1e-6).json, range(HISTORY + 100)))
+        others = [lone_console.submit(b"drone", expiry_s=1e-6).json]  # alone, so that it is the first to settle
+        others += pool.map(lambda _: lone_console.submit(b"drone", expiry_s=1e-6).json, range(HISTORY + 99))
         eventually(lambda: lone_console.status()["pending"] == 0)
         lone_console.send(b"one more")
         assert lone_console.call("GET", f"/v1/commands/{others[0]['ticket']}").refusal == (404, "unknown_ticket")

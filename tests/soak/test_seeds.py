@@ -6,8 +6,9 @@ import pytest
 from audit.launch import launch
 
 # These rules show known issues, but only on some runs.
-# Both are a true `unknown` that lasts too long. An answer that is false breaks another rule.
-OPEN_BUGS = {"unknown_after_power_cut": "expiry-unknown", "installation_unknown_after_power_cut": "new-unit-unknown"}
+# Each is a true doubt that lasts too long. An answer that is false breaks another rule.
+OPEN_BUGS = {"unknown_after_power_cut": "expiry-unknown", "installation_unknown_after_power_cut": "new-unit-unknown",
+             "keyless_in_doubt": "keyless-doubt"}
 
 
 @pytest.mark.parametrize("seed", [910010, 940002])
