@@ -19,7 +19,12 @@ One pure function, `fold` in `daemon/words`, takes a unit's commands of one topi
 
 - A superseded safe command costs each target a report, and a flood if it gives a reason. Where a unit's own program ignores it, the console asks as it does for any command that nobody reports.
 - `act`'s file grows by its sounds, its last 16 moves and its last 64 call-offs. A step that is logged more than 64 call-offs after its own is carried out if it is safe.
+- A wait for `confirmed` on a superseded safe command lasts up to 10 s longer where no unit answers it.
+- A console keeps up to 12 recent commands of each unit and topic, and all that wait, where it kept one index.
+- An old unsafe command reaches a unit's own program only once the node's refill has ended.
 
 ## What the seeded test found
 
 `CrewsModel` plays the model's histories against `act` itself, with cuts, restarts, reboots and swaps. Its first run showed a call-off that failed as "superseded" when a later "stop" had done its work, so a run could never read `called off`.
+
+With seeds 0 to about 3,300 it found nothing more. It has no zones, late proofs, changes of history, wide spans or crew's routes. The fault search has those but the last, and found [two faults of order](bugs/superseded-close-out-of-order.md). The tests of `act` fail without each of the rules in `tools/act_rules.toml` that this change added or moved.
