@@ -27,4 +27,4 @@ One pure function, `fold` in `daemon/words`, takes a unit's commands of one topi
 
 `CrewsModel` plays the model's histories against `act` itself, with cuts, restarts, reboots and swaps. Its first run showed a call-off that failed as "superseded" when a later "stop" had done its work, so a run could never read `called off`.
 
-With seeds 0 to about 3,300 it found nothing more. It has no zones, late proofs, changes of history, wide spans or crew's routes. The fault search has those but the last, and found [two faults of order](bugs/superseded-close-out-of-order.md). The tests of `act` fail without each of the rules in `tools/act_rules.toml` that this change added or moved.
+Of nearly 6,000 seeds, six more failed, all since the test lacked the manual's rule that a new unit takes a timed safe command to have come in time. It has no zones, late proofs, changes of history, wide spans or crew's routes. The fault search has those but the last, and found [two faults of order](bugs/superseded-close-out-of-order.md). The tests of `act` fail without each of the rules in `tools/act_rules.toml` that this change added or moved.

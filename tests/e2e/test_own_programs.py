@@ -55,3 +55,22 @@ def test_a_reader_that_names_no_topic_does_not_stand_in_for_a_gates_act_after_a_
         return {one["topic"]: one["ready"] for one in row["by_topic"]}
 
     eventually(lambda: readiness() == {"gate": False, "light": True})
+
+
+def test_a_timed_stop_does_not_drop_the_sound_before_it(mesh):
+    base, siren = mesh.consoles[0], mesh.relays[0]
+    siren.log(1, base.send("hello", wait="delivered")["index"])
+    siren.stop()
+    texts = ["sound *=3000", "stop *=3100"]
+    for text in texts:
+        base.send(text, targets=siren.id, wait="accepted")
+    for number in range(150):
+        base.send(f"other {number} ".ljust(180, "x"), wait="queued" if number < 149 else "delivered", expiry_s="never")
+    base.outlast(15)
+    others = [node for node in mesh.nodes if node is not siren]
+    mesh.swap(others, [siren])
+    with siren.open("GET", "/v1/inbox", follow="true") as follower:
+        for node in others:
+            node.start()
+        for text in texts:
+            assert json.loads(follower.readline())["text"] == text

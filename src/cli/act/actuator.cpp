@@ -91,9 +91,8 @@ Actuator::Actuator(Topic topic, std::optional<double> late_max_s, TopicState sav
         state_.events.push_back(short_text_fault(text) ? "interrupted" : text);
         keep_last(state_.events, events_max);
     }
-    for (Sound& sound : state_.traces.sounds) {
-        sound.since_s =
-            state_.boot == around_.boot ? std::min(sound.since_s, situation_.now_s) : situation_.now_s;
+    if (state_.topic.once && state_.boot != around_.boot) {
+        state_.traces.sounds.clear();  // the horn has lost its power
     }
     if (std::exchange(state_.boot, around_.boot) != around_.boot || state_.topic.once) {
         state_.position = unknown_position;
@@ -785,6 +784,7 @@ std::string Actuator::play(const Pending& told, const std::function<bool()>& ask
         if (failure == stopped || std::ranges::none_of(state_.traces.sounds, is_cut_short)) {
             return failure;
         }
+        std::erase_if(state_.traces.sounds, std::not_fn(is_cut_short));
     }
 }
 

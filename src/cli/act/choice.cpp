@@ -285,6 +285,23 @@ void add(Later& later, const Pending& command, const Fate& fate) {
     }
 }
 
+// A new unit cannot tell whether an unsafe step came before its call-off. In doubt the safe action wins.
+void doubt_called_off_steps(std::vector<Directive>& directives) {
+    std::map<std::string, LogIndex> called_off_at;
+    for (const Directive& directive : directives) {
+        if (directive.kind == Directive::Kind::call_off) {
+            LogIndex& last = called_off_at[directive.remark];
+            last = std::max(last, directive.given.index);
+        }
+    }
+    for (Directive& step : directives) {
+        if (step.kind == Directive::Kind::unsafe && step.worth == Worth::no_record &&
+            called_off_at[step.remark] > step.given.index) {
+            step.worth = Worth::bad;
+        }
+    }
+}
+
 }  // namespace
 
 Directive directive_of(const Pending& command, Worth worth) {
@@ -329,6 +346,7 @@ std::vector<Fate> decide(std::span<const Pending> commands, const Traces& traces
         }
     }
     directives.insert(directives.end(), traces.call_offs.begin(), traces.call_offs.end());
+    doubt_called_off_steps(directives);
     const Folded folded = fold(directives, now.once);
     Later later;
     bool is_last = true;

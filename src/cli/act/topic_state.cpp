@@ -168,14 +168,14 @@ void upgrade_from_3_0_0(Json& state) {
                   {"outcomes", Json::array()}});
 }
 
-// That release kept the text of its last move, unless that was safe.
+// That release kept the text of its last move, unless that was safe. An event may be long over.
 Traces traces_of_4_0_0(const Json& state) {
     const Bytes text = state.value("last_unsafe", Bytes{});
+    const auto topic = state.at("topic").get<Topic>();
     Traces traces;
-    if (!text.empty() && state.at("topic").get<Topic>().has_sounds()) {
+    if (!text.empty() && topic.has_sounds() && !topic.once) {
         traces.sounds.push_back(
-            {{.remark = remark_in(std::string{text.begin(), text.end()}), .worth = Worth::done},
-             std::numeric_limits<double>::max()});  // its hour begins at the next start
+            {{.remark = remark_in(std::string{text.begin(), text.end()}), .worth = Worth::done}});
     }
     return traces;
 }

@@ -52,6 +52,11 @@ void InboxPlace::owe(LogIndex index, NameCode topic) {
     }
 }
 
+bool InboxPlace::owes_before(LogIndex index, std::string_view topic) const {
+    return std::ranges::any_of(
+        owed_, [&](const auto& one) { return one.first < index && one.second == code_of(topic); });
+}
+
 void InboxPlace::note_given(LogIndex index, std::string_view topic) {
     std::erase_if(owed_, [&](const auto& one) {
         return one.first < index && one.second == code_of(topic) && topic != message_topic;

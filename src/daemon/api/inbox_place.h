@@ -27,6 +27,7 @@ public:
     // The reader has come to that entry, or to it again if it was owed. It is owed no more.
     void reach(LogIndex index, std::string cursor);
     void owe(LogIndex index, NameCode topic);
+    [[nodiscard]] bool owes_before(LogIndex index, std::string_view topic) const;
     void note_given(LogIndex index, std::string_view topic);
     void forget_through(LogIndex index) { owed_.erase(owed_.begin(), owed_.upper_bound(index)); }
 

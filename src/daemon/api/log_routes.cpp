@@ -467,9 +467,13 @@ bool LogRoutes::is_for_inbox(Reader& reader, const Entry& entry, Instant now) {
     }
     if (entry.verdict == Verdict::applies && entry.authenticated) {
         const Instruction instruction = instruction_of(entry);
-        // What the node lacks may undo it, or end its incident.
+        // What the node lacks may undo it, or end its incident. One that would not end it keeps its place
+        // behind.
+        const Directive::Kind kind = usual_kind_of(instruction);
+        const bool keeps_its_place = (kind == Directive::Kind::call_off || !instruction.start_s.empty()) &&
+                                     inbox.owes_before(entry.index, instruction.topic);
         if (reader.trusts_node && !instruction.topic.empty() && sets_something(instruction.topic) &&
-            usual_kind_of(instruction) == Directive::Kind::unsafe && host_.freshness(now, entry).catch_up &&
+            (keeps_its_place || (kind == Directive::Kind::unsafe && host_.freshness(now, entry).catch_up)) &&
             (reader.began_in_arrears || is_in_arrears(now))) {
             inbox.owe(entry.index, code_of(instruction.topic));
             reader.is_held = true;

@@ -193,6 +193,10 @@ private:
             state_.clear();
         } else if (now_s_ == plot_.reboot_s) {
             unit_.reboot();
+            if (!is_gate_) {
+                state_.clear();
+                ran_out_s_ = now_s_;
+            }
         } else if (now_s_ == plot_.restart_s) {
             unit_.restart();
         }
@@ -273,7 +277,9 @@ private:
             if (other.meant_s <= one.meant_s || other.verb != Verb::unsafe || other.is_beaten) {
                 continue;
             }
-            EXPECT_FALSE(is_gate_ && one.verb == Verb::safe && moved_s(other) < never_s)
+            const bool is_in_doubt =
+                is_former(other) && now_s_ >= plot_.swap_s && called_off_s(other) <= now_s_;
+            EXPECT_FALSE(is_gate_ && !is_in_doubt && one.verb == Verb::safe && moved_s(other) < never_s)
                 << "it closes after an open";
             EXPECT_FALSE(one.verb == Verb::unsafe && one.start_s > 0 && other.run == 0 && other.start_s > 0 &&
                          other.got_s < one.due_s())

@@ -123,6 +123,53 @@ TEST(CallOff, LeavesANewGateTheCloseThatWasDueBeforeIt) {
     EXPECT_EQ(gate.moves, (Words{"close", "close"}));
 }
 
+TEST(CallOff, LeavesANewGateNoOpenThatBarsAClose) {
+    UnitRig gate;
+    gate.add("close", {{"stamp", 1}});
+    gate.add("open: run 7 step 1", {{"stamp", 2}});
+    gate.add("gate call-off: run 7 step 1", {{"stamp", 5}});
+    gate.swap();
+    gate.step_at({1, 10, 30});
+    EXPECT_EQ(gate.moves, Words{"close"});
+}
+
+TEST(CallOff, StopsASirenThoughItSoundedBeforeABootOrAnUpgrade) {
+    for (const bool is_upgrade : {false, true}) {
+        UnitRig siren{siren_topic()};
+        siren.add("sound");
+        siren.step();
+        if (is_upgrade) {
+            Json file = Json::parse(siren.saved);
+            file.erase("traces");
+            file["last_unsafe"] = Bytes{'s', 'o', 'u', 'n', 'd'};
+            siren.saved = file.dump();
+            siren.restart();
+        } else {
+            siren.reboot();
+        }
+        siren.add("sound: run 7 step 1");
+        siren.step_at({1, 10});
+        siren.add("siren call-off: run 7 step 1");
+        siren.step_at({11, 20});
+        EXPECT_EQ(siren.moves, (Words{"sound", "sound", "stop"}));
+    }
+}
+
+TEST(CallOff, StopsAPlayThatIsOnlyForItsOwnSound) {
+    UnitRig siren{siren_topic()};
+    siren.keeps_moving = [&] {
+        if (++siren.now_s == 12 || siren.now_s == 35) {
+            siren.add(siren.now_s == 12 ? "sound: run 7 step 1" : "siren call-off: run 7 step 1");
+        }
+        return siren.moves.back() == "sound" && siren.now_s < 30.0 * static_cast<double>(siren.moves.size());
+    };
+    siren.add("sound");
+    siren.step();
+    siren.step();
+    EXPECT_EQ(siren.moves, (Words{"sound", "sound", "stop"}));
+    EXPECT_LT(siren.now_s, 40);
+}
+
 TEST(CallOff, SoundsNoSirenWhoseSafeActionIsToSound) {
     Topic topic = siren_topic();
     topic.safe = "sound";
