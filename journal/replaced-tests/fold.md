@@ -11,3 +11,5 @@
 | `test_the_preview_lists_what_stands_and_sends_nothing` | A gate with a timed "open" is also listed under the "close" that holds until then. | It still demands the exact list. |
 | `Program.ThatIsAskedGivesItsFirstLine…` | A sensor that prints without end gets 1 s. | It now runs out of time, where its write failed, and still gives no position. |
 | `test_running_it_again_or_sending_its_record_again_ends_nothing` | A repeat ends with 0 before the new incident's first command, and with 1 after it. | It tries both, and still demands that neither begins an incident. |
+| `ActModel`, again | A timed "stop" runs if a boot has ended the later "sound" before its start. | It still demands the exact moves. |
+| `test_a_failure_stays_until_the_next_command_of_its_own_topic` | It posts the whole unit's state just before the report, and not with it. | A report's state is now its own topic's. Every assertion stays. |

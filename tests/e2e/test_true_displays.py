@@ -81,7 +81,8 @@ def test_no_later_command_but_a_position_hides_a_gates_failed_close(site, browse
 
 def wanted_after(console, unit, text, outcome, state):
     command = console.send(text, targets=unit.id, wait="delivered")
-    report(unit, command["index"], outcome, state=state)
+    assert unit.call("POST", "/v1/state", state=state).status == 200  # of the whole unit
+    report(unit, command["index"], outcome)
     eventually(lambda: console.command(command)["receipts"][0]["state"] == outcome)
     eventually(lambda: console.call("GET", "/v1/nodes", target=unit.id).json["state"] == state)
     return console.call("GET", "/v1/nodes", target=unit.id).json["wanted"]["text"]

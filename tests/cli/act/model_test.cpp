@@ -20,17 +20,27 @@ struct Given {
     bool is_refused = false;
     bool is_of_old_unit = false;  // which may have carried out
     bool came_in_time = false;    // a safe one, which has expired since
+    int silenced_s = 0;           // a sound, by a boot
 };
 
 // It knows nothing of cursors, files or waits.
 Given* wanted(std::vector<Given>& log, int now_s, bool once) {
     bool bars_unsafe = false;
     bool bars_safe = false;
+    int silenced_s = 0;
     int calling_off_s = std::numeric_limits<int>::max();
     for (std::size_t place = log.size(); place-- > 0;) {
         Given* const one = &log[place];
         const int due_s = one->stamp_s + one->start_s;
         if (one->sort == Sort::foreign || (one->sort == Sort::safe && due_s > now_s)) {
+            continue;
+        }
+        if (due_s < silenced_s) {
+            continue;  // a later sound was going on then
+        }
+        if (one->silenced_s > 0 && one->is_done) {
+            silenced_s = one->silenced_s;
+            bars_unsafe = true;
             continue;
         }
         const bool is_called_off =
@@ -155,6 +165,11 @@ private:
             unit_.restart_node();
         } else if (fault == Fault::boot) {
             unit_.reboot();
+            for (Given& one : log_) {
+                const bool sounds =
+                    unit_.topic.once && one.sort != Sort::safe && one.is_done && one.silenced_s == 0;
+                one.silenced_s = sounds ? now_s : one.silenced_s;
+            }
             position_ = 0;
         } else if (fault == Fault::swap) {
             unit_.swap();
