@@ -5,3 +5,5 @@
 **Cause.** They were in doubt only until their console had read the log, and it restarted before that. The book does not save whether the log has an entry of a command's words. So at a boot it takes every saved `in_doubt` for one that has.
 
 **Not fixed.** The cure is to save that mark, or to look for such an entry again. The answer is true, and never becomes `unsent`.
+
+**Test,** expected to fail: `Retry.OpenBugItDoesSoThoughItRestartsBeforeItHasReadTheLog`.

@@ -4,7 +4,7 @@ No seed, load or fault changed. These changes await a reader who did not write t
 
 | check | before | now | why |
 | --- | --- | --- | --- |
-| `tests/soak/test_seeds.py` | 11 rules failed it. | All do, but for the two names below. | A lost command or a dead node passed. |
+| `tests/soak/test_seeds.py` | 11 rules failed it. | All do, but for the three names below. | A lost command or a dead node passed. |
 | A soak that does not settle | It passed. | It breaks `settles`. The rules on the run's end apply to every run, and not only after 60 s of calm. | |
 | The soak's time to settle | Whatever was left of 222 s on the wall, 80 to 90 s. The test ignored the result. | 120 s of mesh time to be whole, and 120 s more to settle. **Longer,** for a run by hand. | A limit that fails the test must not depend on the host. Seed 910010 empties consoles and then cuts the power, which is the known issue `emptied-waits`, and took up to 92 s. That has its own test. |
 | The soak's last reads | 2 or 3 s each, and one that timed out was not judged. | 50 s. | Stricter: more runs have them. |

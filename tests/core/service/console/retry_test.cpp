@@ -7,6 +7,7 @@
 #include "core/service/console/leftovers.h"
 #include "core/service/console/tagging.h"
 #include "core/support/console_rig.h"
+#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -280,6 +281,24 @@ TEST_F(Retry, AnOldDiskSettlesItsCommandsThatHaveNoKey) {
     admit(spare);
     catch_up(spare);
     EXPECT_EQ(std::pair(spare.state(sent), spare.state(lapsed)), std::pair(accepted, unsent));
+}
+
+// known issue: keyless-doubt
+TEST_F(Retry, OpenBugItDoesSoThoughItRestartsBeforeItHasReadTheLog) {
+    const Ticket sent = original.submit(lasting("close", {gate}));
+    const Ticket lapsed = original.submit({.payload = bytes_of("sound"), .targets = {siren}});
+    copy_to_spare();
+    original.now += 1min;
+    admit(original);
+    order_next(original);
+    admit(spare);
+    spare.sync();
+    ASSERT_EQ(spare.state(lapsed), in_doubt);
+    spare.boot();
+    admit(spare);
+    catch_up(spare);
+    ASSERT_EQ(spare.state(sent), accepted);
+    expect_open_bug([&] { EXPECT_EQ(spare.state(lapsed), unsent); });
 }
 
 TEST_F(Retry, TheBootThatTookACommandFindsThatACopyHasSentIt) {
