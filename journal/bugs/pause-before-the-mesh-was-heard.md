@@ -1,11 +1,9 @@
-# A pause counted towards no age before the console had heard the mesh
+# A pause counts towards no age before the console has heard the mesh
 
 **Found by** the fault search, and listed as `paused-clock-age`. An "open" of 64 s read at most 8 s old.
 
-**Cause.** Such a console cannot tell a pause from time in which it was off, and took it for the second.
+**Cause.** Such a console cannot tell a pause from time in which it was off, and takes it for the second.
 
-**Fix.** A step of mesh time of over a second adds to the wait of each open command with a topic. A named expiry then reads `unknown` until it has surely passed.
+**A fix that was undone.** Each step of mesh time was added to the wait of the open commands. That closed the bug. But the tester of the gates' fixes then showed that a truck which had just been switched on could not sound a siren: its first step makes up for the time that it was off, and the command failed as too old. That takes only plain use, so it is the worse bug, and this one is open again.
 
-**Cost.** An "open" that is given before a console first hears the mesh ages by the time that it was off.
-
-**Tests.** `SavedSpan.ACommandsAgeCountsAPause…`.
+**Tests.** `OpenBug.ACommandsAgeCountsAPause…`, and `SavedSpan.ACommandAtAConsoleThatWasJustSwitchedOnIsYoung`.

@@ -57,5 +57,22 @@ TEST(OpenBug, ACloseAtAMachineWhoseClockHasJustStoodHoldsAgainstAnOlderOpen) {
     });
 }
 
+// The console cannot tell the pause from time in which it was off. The simulator checks the age.
+TEST(OpenBug, ACommandsAgeCountsAPauseFromBeforeItsConsoleFirstHeardTheMesh) {
+    Mesh mesh{field(grid_of(12), 2)};
+    warm_up(mesh);
+    mesh.cut(FaultKind::partition, {node(2)});
+    mesh.crash(node(2));
+    mesh.boot(node(2));
+    mesh.run_for(5s);
+    mesh.submit(node(2), to_gate("open", node(12)));
+    mesh.act(ActionKind::pause, node(2));
+    mesh.run_for(60s);
+    mesh.hold_clock(node(2), 60s);
+    mesh.act(ActionKind::resume, node(2));
+    mesh.heal();
+    expect_open_bug([&] { EXPECT_NO_THROW(mesh.run_for(30s)); });  // known issue: paused-clock-age
+}
+
 }  // namespace
 }  // namespace emberline

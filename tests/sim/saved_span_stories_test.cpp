@@ -116,21 +116,19 @@ TEST(SavedSpan, NorDoesALinkedConsoleThatReturnsAfterAnother) {
     EXPECT_THAT(moves_of(mesh, gate), testing::Not(testing::Contains("open")));
 }
 
-// The console cannot tell the pause from time in which it was off. The simulator checks the age.
-TEST(SavedSpan, ACommandsAgeCountsAPauseFromBeforeItsConsoleFirstHeardTheMesh) {
+TEST(SavedSpan, ACommandAtAConsoleThatWasJustSwitchedOnIsYoung) {
     Mesh mesh{field(grid_of(12), 2)};
     warm_up(mesh);
-    mesh.cut(FaultKind::partition, {node(2)});
-    mesh.crash(node(2));
-    mesh.boot(node(2));
-    mesh.run_for(5s);
-    mesh.submit(node(2), to_gate("open", node(12)));
-    mesh.act(ActionKind::pause, node(2));
-    mesh.run_for(60s);
-    mesh.hold_clock(node(2), 60s);
-    mesh.act(ActionKind::resume, node(2));
+    mesh.crash(node(1));
+    mesh.run_for(5min);
+    mesh.cut(FaultKind::partition, {node(1)});
+    mesh.boot(node(1));
+    mesh.run_for(2s);
+    mesh.submit(node(1), from_phone(1, "open"));
+    mesh.run_for(3s);
     mesh.heal();
-    EXPECT_NO_THROW(mesh.run_for(30s));
+    await_entries(mesh, 1);
+    mesh.call(gate, [](Node& unit, Instant) { EXPECT_LT(unit.entry(1).value().waited_s, 60); });
 }
 
 }  // namespace

@@ -48,12 +48,12 @@ public:
             const Submission& own = one.submission;
             bool may_cross = false;
             for (const Planned& other : plan_) {
-                if (&other == &one || !own.urgent ||
+                if (&other == &one ||
                     std::ranges::find_first_of(own.targets, other.submission.targets) == own.targets.end()) {
                     continue;
                 }
-                may_cross = may_cross ||
-                            (other.settled >= one.taken && (other.start <= one.taken || other.spans_a_boot));
+                may_cross = may_cross || ((own.urgent || may_be_late(other)) && other.settled >= one.taken &&
+                                          (other.start <= one.taken || other.spans_a_boot));
                 if (std::string words = fault_of_pair(one, other); !words.empty()) {
                     return words;
                 }
@@ -66,15 +66,36 @@ public:
     }
 
 private:
-    static std::string fault_of_pair(const Planned& urgent, const Planned& older) {
-        if (older.given >= urgent.given ||
-            std::max(urgent.taken, older.taken) >= std::min(urgent.settled, older.settled)) {
+    // It is urgent, or may follow an urgent one.
+    [[nodiscard]] bool may_be_late(const Planned& one) const {
+        return one.submission.expiry && std::ranges::any_of(plan_, [&](const Planned& other) {
+                   return other.submission.urgent && other.submission.expiry &&
+                          (other.start <= one.taken || other.spans_a_boot);
+               });
+    }
+
+    static bool is_obeyed_late(const Planned& one) {
+        return one.has_time_left && one.submission.expiry &&
+               one.stamped >= one.start + *one.submission.expiry;
+    }
+
+    [[nodiscard]] std::string fault_of_pair(const Planned& later, const Planned& older) const {
+        if (older.given >= later.given ||
+            std::max(later.taken, older.taken) >= std::min(later.settled, older.settled)) {
             return "";
         }
-        if (!urgent.is_sent && older.has_time_left) {
+        if (!later.submission.urgent) {
+            // An urgent command that has yet to come may be the only reason for the older one to be late.
+            const bool were_all_here = plan_.back().taken < later.settled;
+            return were_all_here && !later.is_sent && is_obeyed_late(older) &&
+                           later.settled >= older.start + *older.submission.expiry
+                       ? "a command is obeyed past its expiry, and the one after it is dropped"
+                       : "";
+        }
+        if (!later.is_sent && older.has_time_left) {
             return "an older command goes out, and the urgent one after it is dropped";
         }
-        if (urgent.has_time_left && !older.is_sent && !older.submission.giver.value().is_token) {
+        if (later.has_time_left && !older.is_sent && !older.submission.giver.value().is_token) {
             return "an older command with no token is dropped, so its retry would undo the urgent one";
         }
         return "";
