@@ -158,7 +158,8 @@ TEST(CallOff, StopsASirenThoughItSoundedBeforeABootOrAnUpgrade) {
 TEST(CallOff, StopsAPlayThatIsOnlyForItsOwnSound) {
     UnitRig siren{siren_topic()};
     siren.keeps_moving = [&] {
-        if (++siren.now_s == 12 || siren.now_s == 35) {
+        ++siren.now_s;
+        if (siren.now_s == 12 || siren.now_s == 35) {
             siren.add(siren.now_s == 12 ? "sound: run 7 step 1" : "siren call-off: run 7 step 1");
         }
         return siren.moves.back() == "sound" && siren.now_s < 30.0 * static_cast<double>(siren.moves.size());
