@@ -7,7 +7,7 @@
 | `HistoryCall.TheLongestFitsAFrame…` | It has the new fields. `history_bytes_max` fell from 192 to 180, which the longest record still fits, as `admin_record_test.cpp` checks. |
 | `StrangerStory.OnlyTheMeshsOwnKey…` | Its hello of the next format has format 7's label. |
 | The search's check that one history accepts | Stricter. It excused two sides that only other units joined, and a side in pieces. |
-| Two of `CommandQueue`, and one of `command_stories_test.cpp` | A stamped command that lapses is `unsent`. They demand that at the same moment. |
+| Two of `CommandQueue`, and one each of `command_stories_test.cpp` and `standing_stories_test.cpp` | A stamped command that lapses is `unsent`. They demand that at the same moment. |
 | The simulator's checks of `expired` | They hold for such an `unsent` too: it is never delivered within one history, and no older command passes it. A stamped one must no longer be `expired`. |
 | The audit's causes for a dropped command | `unsent` has one more: its time had run out, and it had been stamped. That it is never delivered is checked as before. |
 | `AnEmptiedUnitBringsTheMeshNoEventOfTheDrill` | The drill's event is raised during the drill. It was raised afterwards, which is the input of the test of `stray-event`, and the two demanded opposite answers. |
