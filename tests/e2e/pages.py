@@ -64,7 +64,7 @@ def lose_next_answer(browser):
     browser.execute_script("""const real = window.fetch;
         window.fetch = async (path, options) => {
           const answer = await real(path, options);
-          if (options.method === "POST") {
+          if (options.method === "POST" && !path.startsWith("v1/links")) {
             window.fetch = real;
             throw new TypeError("the answer was lost");
           }

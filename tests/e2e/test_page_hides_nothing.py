@@ -109,9 +109,10 @@ def test_a_sender_keeps_sight_of_who_has_not_seen_its_warning(trucks, browser): 
 
 
 def lose_next_request(browser):
+    """Of the crew's. The page checks the links by itself."""
     browser.execute_script("""const real = window.fetch;
         window.fetch = async (path, options) => {
-          if (options.method !== "POST") {
+          if (options.method !== "POST" || path.startsWith("v1/links")) {
             return real(path, options);
           }
           window.fetch = real;
