@@ -14,6 +14,8 @@ public:
 
     // `arrears` are as in Beliefs::arrears().
     void hear_report(Instant now, NeighbourIndex neighbour, float arrears);
+    // The rows that this node lacks itself.
+    void note_lack(int rows) { own_lack_ = rows; }
     void forget(NeighbourIndex neighbour) { reports_[neighbour] = {}; }
 
     [[nodiscard]] bool has_laggard(Instant now) const { return now < laggard_until_; }
@@ -28,11 +30,13 @@ private:
     };
 
     [[nodiscard]] bool is_laggard(Instant now, NeighbourIndex neighbour) const;
+    [[nodiscard]] bool is_lag_mutual(Instant now) const;
     [[nodiscard]] bool wins_lot(Instant now, NeighbourIndex listener, Slot slot) const;
 
     const Neighbours& neighbours_;
     Random random_;
     PerNeighbour<Reported> reports_{};
+    int own_lack_ = 0;
     Instant laggard_until_ = Instant::min();
 };
 
