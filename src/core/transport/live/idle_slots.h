@@ -14,8 +14,11 @@ public:
 
     // `arrears` are as in Beliefs::arrears().
     void hear_report(Instant now, NeighbourIndex neighbour, float arrears);
-    // The rows that this node lacks itself.
-    void note_lack(int rows) { own_lack_ = rows; }
+    // The rows that this node lacks itself, and the worst backlog anywhere.
+    void note_own_lag(int rows_lacked, int backlog) {
+        rows_lacked_ = rows_lacked;
+        backlog_ = backlog;
+    }
     void forget(NeighbourIndex neighbour) { reports_[neighbour] = {}; }
 
     [[nodiscard]] bool has_laggard(Instant now) const { return now < laggard_until_; }
@@ -36,7 +39,8 @@ private:
     const Neighbours& neighbours_;
     Random random_;
     PerNeighbour<Reported> reports_{};
-    int own_lack_ = 0;
+    int rows_lacked_ = 0;
+    int backlog_ = 0;
     Instant laggard_until_ = Instant::min();
 };
 

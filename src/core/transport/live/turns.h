@@ -12,15 +12,15 @@ namespace emberline {
 // takes more only while the backlog stays short. A lone sender is never in a contest.
 class Turns {
 public:
-    Turns(Instant now, Seed seed) : random_(seed), judged_(now), taken_(now) {}
+    Turns(Instant now, Seed seed);
 
     struct Air {
         int sources = 0;
-        int rivals = 0;             // the others that have fragments under way
-        int starters = 0;           // those that have stamped in about the last second
+        int rivals = 0;    // the others that have fragments under way
+        int starters = 0;  // the others that have stamped in this epoch or the last
         float intake = 0;  // fragments a second
         float pace_max = 0;
-        float backlog = 0;  // the worst anywhere, as if on clean links
+        float backlog = 0;  // the worst anywhere, weighed for these links
     };
     struct Queue {
         std::size_t commands = 0;
@@ -33,46 +33,45 @@ public:
     };
     // In each slot in which a message waits.
     [[nodiscard]] Verdict judge(Instant now, const Air& air, Queue queue);
-    // That message is being stamped.
+    // That message is being stamped. Its length is known only once it has been saved.
     void take(Instant now);
     void note_stamped(int fragments);
-    // Any source's. They stand in for the length of its own, until it has stamped one.
+    // Any source's. They stand in for the length of its own, until it has stamped one in a contest.
     void note_message(std::size_t fragments);
 
 private:
     // From a console's first command until its queue has been empty for a while.
     struct Spell {
         Instant starts;
-        std::optional<Instant> first_stamp;
         int usual_starters = 0;  // when it began
-        int fragments = 0;
-        bool is_burst = false;  // many commands came before the others could have seen the first
+        bool is_burst = false;   // it began with many commands
     };
     struct Contest {
-        float boldness = 1;              // times an even share, since some sources want less
+        float boldness = 1;              // times the first share, since some sources want less
         float credit = 0;                // fragments
-        float lot = 1;                   // the next turn's price, as a multiple of the mean
+        float lot = 1;                   // the next turn's price, as a multiple of a message's length
         std::optional<float> fragments;  // of its last message
-        float price = 0;
     };
 
     void follow_spell(Instant now, Duration passed, const Air& air, Queue queue);
-    [[nodiscard]] bool is_unseen(Instant now) const;
+    [[nodiscard]] float pressure(const Air& air) const;
+    [[nodiscard]] float room(const Air& air) const;
     [[nodiscard]] bool is_contested(Instant now, const Air& air) const;
-    void enter_contest(Instant now, const Air& air);
-    void earn(Duration passed, const Air& air, Queue queue);
+    [[nodiscard]] Contest new_contest(Instant now, const Air& air);
+    void earn(Contest& contest, Duration passed, const Air& air) const;
+    [[nodiscard]] float price(const Contest& contest) const;
 
     Random random_;
     Instant judged_;
     Instant taken_;
     Queue queue_;  // as last judged
-    std::optional<Spell> spell_;
+    Spell spell_;
     std::optional<Contest> contest_;
     float usual_fragments_ = 1;  // a message, lately
-    float own_rate_ = 0;     // fragments a second
-    float urgent_debt_ = 0;  // fragments that have skipped their turns
-    bool skips_ = false;     // the message that was last judged
-    bool skipped_ = false;   // the one that was last taken, until its length is known
+    float own_rate_ = 0;         // fragments a second
+    float urgent_debt_ = 0;      // fragments that have skipped their turns
+    bool skips_ = false;         // the message that was last judged
+    bool skipped_ = false;       // the one that was last taken, until its length is known
 };
 
 }  // namespace emberline
