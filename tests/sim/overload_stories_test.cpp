@@ -1,5 +1,6 @@
 // The most consoles, strewn over an even field, are given more than the air carries.
 #include "sim/stories.h"
+#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -43,6 +44,17 @@ SEEDED_STORY(OverloadStory, TheOrderGoesOnWhenAllOfTheMostConsolesGetLongQueuesA
 
 SEEDED_STORY(OverloadStory, TheOrderGoesOnWhenEightOfTheMostConsolesGetLongQueuesAtOnce) {
     overload(8);
+}
+
+// A lone command is stamped at once, so no console can know of the others'.
+TEST(OpenBug, TheOrderGoesOnWhenEachOfTheMostConsolesGetsOneLongCommandAtTheSameMoment) {
+    Scenario scenario = field_of_most_consoles();
+    for (const NodeId console : nodes(1, consoles_max)) {
+        scenario.commands.push_back({1s, console, long_payload});
+    }
+    const RunReport report = play_safely(scenario, 12s);
+    ASSERT_EQ(report.stamped.count, consoles_max);
+    expect_open_bug([&] { EXPECT_LT(report.stall, 8); });  // known issue: all-at-once
 }
 
 }  // namespace

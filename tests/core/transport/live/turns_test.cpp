@@ -4,6 +4,8 @@
 
 #include <deque>
 
+#include "core/wire/frame_cipher.h"
+
 namespace emberline {
 namespace {
 
