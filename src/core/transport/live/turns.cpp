@@ -22,9 +22,8 @@ constexpr int rivals_min = 2;
 constexpr float long_fragments = 5;
 constexpr float pressure_per_fragment = 17;
 constexpr float contested_pressure = 150;
-// A console with a few short commands adds little, and slow fields get this far under a load that they carry.
+// A few short commands add little, and slow fields have such a pressure under a load that they carry.
 constexpr float modest_fragments = 2;
-constexpr float modest_contested_pressure = 260;
 // Shares grow below the first, and shrink from the second. The room falls to nothing from the first to the
 // third.
 constexpr float low_pressure = 90;
@@ -83,8 +82,7 @@ bool Turns::is_contested(Instant now, const Air& air) const {
     const bool is_rush = spell_.is_burst && now - spell_.starts < rush_time &&
                          air.starters >= rivals_min + 2 * spell_.usual_starters;
     const bool is_modest = queue_.commands < burst_commands && usual_fragments_ < modest_fragments;
-    return is_rush || (air.rivals >= rivals_min &&
-                       pressure(air) >= (is_modest ? modest_contested_pressure : contested_pressure));
+    return is_rush || (!is_modest && air.rivals >= rivals_min && pressure(air) >= contested_pressure);
 }
 
 Turns::Contest Turns::new_contest(Instant now, const Air& air) {
