@@ -160,10 +160,6 @@ bool ConsoleRole::can_stamp(Stamp mesh_time) const {
             (owes_announcement() && !source_->stamper.is_in_head_start(mesh_time)));
 }
 
-bool ConsoleRole::is_next_urgent() const {
-    return (source_ && source_->planner.has_control()) || queue_.has_urgent();
-}
-
 void ConsoleRole::stamp_one(Instant now, Stamp mesh_time) {
     if (!can_stamp(mesh_time)) {
         return;

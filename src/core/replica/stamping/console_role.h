@@ -32,7 +32,6 @@ public:
 
     [[nodiscard]] bool can_stamp(Stamp mesh_time) const;
     [[nodiscard]] std::size_t queued() const { return queue_.queued(); }
-    [[nodiscard]] bool is_next_urgent() const;
     void stamp_one(Instant now, Stamp mesh_time);
     void set_signed_off(bool signed_off) { signed_off_ = signed_off; }
     void pulse() {

@@ -14,11 +14,6 @@ public:
 
     // `arrears` are as in Beliefs::arrears().
     void hear_report(Instant now, NeighbourIndex neighbour, float arrears);
-    // The rows that this node lacks itself, and the worst backlog anywhere.
-    void note_own_lag(int rows_lacked, int backlog) {
-        rows_lacked_ = rows_lacked;
-        backlog_ = backlog;
-    }
     void forget(NeighbourIndex neighbour) { reports_[neighbour] = {}; }
 
     [[nodiscard]] bool has_laggard(Instant now) const { return now < laggard_until_; }
@@ -33,14 +28,11 @@ private:
     };
 
     [[nodiscard]] bool is_laggard(Instant now, NeighbourIndex neighbour) const;
-    [[nodiscard]] bool is_lag_mutual(Instant now) const;
     [[nodiscard]] bool wins_lot(Instant now, NeighbourIndex listener, Slot slot) const;
 
     const Neighbours& neighbours_;
     Random random_;
     PerNeighbour<Reported> reports_{};
-    int rows_lacked_ = 0;
-    int backlog_ = 0;
     Instant laggard_until_ = Instant::min();
 };
 

@@ -8,8 +8,6 @@ namespace {
 
 constexpr std::ptrdiff_t few_forwarders = 12;
 constexpr int common_unknown = 6;  // as in an even field
-// Of consoles that stand together, each may miss one in so many.
-constexpr int consoles_per_stranger = 5;
 
 }  // namespace
 
@@ -96,34 +94,6 @@ int Neighbours::common_with(const Neighbour& neighbour) const {
         return theirs.schedule.slots != 0 && (theirs.quality > 0 || !hello.is_partial()) &&
                find(theirs.from) != nullptr;
     }));
-}
-
-// Leaves out the console that hears fewest of the rest, until each hears nearly all.
-int Neighbours::count_consoles_together() const {
-    std::uint64_t group = 0;
-    for (NeighbourIndex index = 0; index < table_.size(); ++index) {
-        group |= table_[index].is_mobile() ? std::uint64_t{1} << index : 0;
-    }
-    PerNeighbour<std::uint64_t> unheard{};
-    for (std::uint64_t listeners = group; listeners != 0; listeners &= listeners - 1) {
-        const int listener = std::countr_zero(listeners);
-        const Hello& hello = *table_[listener].hello;
-        for (std::uint64_t senders = group; senders != 0 && !hello.fresh; senders &= senders - 1) {
-            if (const int sender = std::countr_zero(senders);
-                sender != listener && !hello.may_hear(table_[sender].id)) {
-                unheard[listener] |= std::uint64_t{1} << sender;
-            }
-        }
-    }
-    const auto strangers = [&](std::uint64_t senders) { return std::popcount(senders & group); };
-    for (;;) {
-        const auto loneliest = std::ranges::max_element(unheard, {}, strangers);
-        if (strangers(*loneliest) * consoles_per_stranger <= std::popcount(group)) {
-            return std::popcount(group);
-        }
-        group &= ~(std::uint64_t{1} << (loneliest - unheard.begin()));
-        *loneliest = 0;
-    }
 }
 
 std::vector<Link> Neighbours::links(Instant now) const {

@@ -49,8 +49,8 @@ bool may_be_here(const Neighbours& neighbours, NodeId member) {
 }
 
 ReservedSlots reserved_slots_around(const Membership& membership, const Neighbours& neighbours) {
-    const bool is_post = neighbours.is_at_post() ||
-                         (neighbours.is_dense() && neighbours.mobile_count() >= dense_post_neighbours_min);
+    const bool is_post = neighbours.mobile_count() >=
+                         (neighbours.is_dense() ? dense_post_neighbours_min : post_neighbours_min);
     if (!is_post && !neighbours.is_crowded()) {
         return {};
     }

@@ -7,6 +7,9 @@
 
 namespace emberline {
 
+// A console that hears this many others stands at a post, and pools its reserved slot with theirs.
+inline constexpr int post_neighbours_min = 8;
+
 // In a crowd, or at a post where consoles stand together, nobody's lists are good enough to negotiate by, and
 // one jammed console stops the order. But all know the membership, so there each console and voter has a slot
 // by its place in it.

@@ -54,7 +54,7 @@ bool Witness::is_at_post(SourceIndex source_index) const {
     const auto is_source = [&](const Link& link) {
         return order_.membership().source_index_of(link.from).has_value();
     };
-    return neighbours_.is_at_post() ||
+    return neighbours_.mobile_count() >= post_neighbours_min ||
            (console != nullptr && console->hello &&
             std::ranges::count_if(console->hello->links, is_source) >= post_neighbours_min);
 }
@@ -89,7 +89,7 @@ void Witness::suspect(Instant now, Slot slot, SourceIndex source_index, Slot pat
 void Witness::tend(Instant now, Slot slot, bool may_judge) {
     follow_view();
     tended_ = now;
-    may_judge_ = may_judge && (!neighbours_.is_mobile() || !neighbours_.is_at_post());
+    may_judge_ = may_judge && (!neighbours_.is_mobile() || neighbours_.mobile_count() < post_neighbours_min);
     const bool waits = may_judge && order_.backlog() > 0;
     for (SourceIndex index = 0; index < watches_.size(); ++index) {
         std::optional<Slot>& since = watches_[index].awaited_since;

@@ -95,21 +95,5 @@ TEST_F(IdleSlotsTest, TwoSuppliersThatHearEachOtherNeverTakeTheSameSlot) {
     EXPECT_GT(used, slots_tried / 2);
 }
 
-TEST_F(IdleSlotsTest, AmongManySourcesTakesNothingWhileItAndMostNeighboursLackEachOthersRows) {
-    neighbours.set_many_sources(true);
-    add(laggard, {}, far_behind);
-    const NeighbourIndex second = add(other, {}, far_behind);
-    idle_slots.note_own_lag(40, 300);
-    EXPECT_EQ(ever_taken(), 0U);
-
-    idle_slots.note_own_lag(0, 300);
-    EXPECT_NE(ever_taken(), 0U) << "it is ahead of them";
-    idle_slots.note_own_lag(40, 50);
-    EXPECT_NE(ever_taken(), 0U) << "the order keeps up";
-    idle_slots.note_own_lag(40, 300);
-    idle_slots.hear_report(now, second, 0);
-    EXPECT_NE(ever_taken(), 0U) << "only one side lags, as at a neck";
-}
-
 }  // namespace
 }  // namespace emberline

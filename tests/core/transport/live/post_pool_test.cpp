@@ -79,29 +79,5 @@ TEST(LargePost, EachTurnHasOneOwnerThoughNoTableHoldsEveryConsole) {
     }
 }
 
-// A console that hears twelve others, each of which hears the nearest `reach` on either side in their ring.
-bool is_at_post_in_ring(int reach) {
-    constexpr int ring = 12;
-    const auto id_at = [](int place) { return static_cast<NodeId>(2 + (place + ring) % ring); };
-    Neighbours table{NodeId{1}, true};
-    table.set_many_sources(true);
-    for (int place = 0; place < ring; ++place) {
-        Hello hello{.mobile = true, .links = {strong_link(table.self(), {})}};
-        for (int step = 1; step <= reach; ++step) {
-            hello.links.push_back(strong_link(id_at(place - step), {}));
-            hello.links.push_back(strong_link(id_at(place + step), {}));
-        }
-        std::ranges::sort(hello.links, {}, &Link::from);
-        hear_hello_from(table, id_at(place), hello);
-    }
-    table.review(Instant{});
-    return table.is_at_post();
-}
-
-TEST(Post, AmongManyConsolesOnlyThoseThatHearNearlyAllOfEachOtherAreOne) {
-    EXPECT_TRUE(is_at_post_in_ring(5));
-    EXPECT_FALSE(is_at_post_in_ring(3));
-}
-
 }  // namespace
 }  // namespace emberline
