@@ -118,7 +118,7 @@ Older topics say *parcel* for message, *piece* for fragment, *mark* for watermar
 | [Doors, high consoles and weak links](doors-and-high-consoles.md) | A crowd leaves slots to its outsiders, and a console on a hill claims some. On weak links bursts pass, except soon after a boot. |
 | [Crowds and posts](crowds.md) | Guests from 40 neighbours on. Consoles at a post get reserved slots, and a pool by demand. |
 | [Sixty-four live consoles](many-consoles.md) | The limit was the room for links in a hello, and not for watermarks. |
-| [Many consoles take turns](turns.md) | In overload 64 consoles stall the order for 4 to 10 s, where it stood for minutes. A lone burst and a neck pay for it. |
+| [Many consoles take turns](turns.md) | A trial, not in the product. In overload 64 consoles stall the order for 4 to 10 s, where it stands for minutes. A lone burst and a neck pay for it. |
 | [Weak links](weak-links.md) | Fewer slots and a slower pace carry 8 to 11 a second. Random slots collapse. |
 | [Lifelines, the mix window and hills](lifelines.md) | A node behind a faint link gets a few quiet slots. Scattered `sinr` incidents fall from 9.6 s to 6.2. Hills that broadcast confirm later, and lost. |
 | [Slots planned from a survey](slot-planner.md) | A disc carries 34 to 38 a second for 33. On `sinr` it gained nothing, and that part is deleted. |

@@ -1,6 +1,6 @@
 # Many consoles take turns
 
-**With 64 consoles an overload stopped the order** ([the bug](bugs/many-consoles-jam-the-order.md)). Three rules now apply among more than twelve sources. With twelve or fewer none does, and a peak of twelve consoles gave the same airtime, byte for byte. Nor do they apply at a node that hears two thirds of the sources. That bound is caution, and was not measured as the best.
+**With 64 consoles an overload stopped the order** ([the bug](bugs/many-consoles-jam-the-order.md)). **The cure below is not in the product:** the commit "Take the turns out again" removed it, for the first reason under "What is left". Its three rules apply among more than twelve sources. With twelve or fewer none does, and a peak of twelve consoles gave the same airtime, byte for byte. Nor do they apply at a node that hears two thirds of the sources. That bound is caution, and was not measured as the best.
 
 - **(a) A mutual lag takes no idle slots:** the node lacks ten rows, most of its neighbours lack its rows, and the worst backlog is 100 or more.
 - **(b) Turns.** Once several consoles contest the air, each assumes that all do, spaces its messages at random, and takes more only while the backlog is short. There is no floor for routine commands. An urgent one skips its turn about every 10 s, and otherwise has four shares.
@@ -10,7 +10,7 @@ Figures are the simulator's, on 81 nodes with 30% loss unless said, over 44 s. T
 
 ## Each rule
 
-All 64 consoles get 20 commands of 1,000 bytes at the same moment. Seeds 101 and 102 were fresh. The last row is of the product, on a later base with other luck, and the others are the switches'.
+All 64 consoles get 20 commands of 1,000 bytes at the same moment. Seeds 101 and 102 were fresh. The last row is of the cure without switches, on a later base with other luck, and the others are the switches'.
 
 | rules | delivered | longest stall, s | slowest urgent command, s |
 | --- | --- | --- | --- |
@@ -62,6 +62,7 @@ The last three rows are the cost. Four or more commands that come to an idle con
 
 ## What is left
 
-- **One long command at each console in the same instant** stalls the order once, for 12 to 36 s (`all-at-once`). Only a delay of every lone long command could prevent it.
+- **The story of 32 islands** (`LongStory`) ran far longer on two of its eight seeds than on the rest, and gave no figures in time. The other stories with over twelve consoles passed on all their seeds. Play that one with and without the cure, and then revert the removal.
+- **One long command at each console in the same instant** stalls the order once, for 12 to 36 s. Only a delay of every lone long command could prevent it.
 - **Long overloads on other ground.** On weak links, in a dense field and at two posts of 32, 27 to 55 commands reached half the nodes, with stalls of 11 to 16 s. On weak links and at the posts some nodes got none.
 - Fields of over 180 nodes were not played.

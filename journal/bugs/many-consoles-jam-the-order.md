@@ -4,6 +4,6 @@
 
 **Cause.** Each console took the air for free, so about 900 fragments were stamped in 5 s. Every node then lagged its neighbours, and all took each other's idle slots. Eight consoles in range also counted as a post, however far apart they stood, so most nodes reserved the same few slots.
 
-**Fix.** Among more than twelve sources, consoles that contest the air take turns, a mutual lag takes no idle slots, and a post's consoles must hear each other. [Turns](../turns.md) has the figures, the cost and what is left.
+**Still open.** [Turns](../turns.md) has a cure that ends this case, its figures, and why it was taken out again.
 
-**Tests.** Both of `OverloadStory`, `Turns.*`, `IdleSlotsTest.AmongManySourcesTakesNothingWhileItAndMostNeighboursLackEachOthersRows` and `Post.AmongManyConsolesOnlyThoseThatHearNearlyAllOfEachOtherAreOne`.
+**Test.** `OpenBug.TheOrderGoesOnWhenAllOfTheMostConsolesGetLongQueuesAtOnce`, which is expected to fail.
