@@ -80,6 +80,15 @@ TEST_F(PassingOn, NorWithoutOneToAZoneThatItsTargetMayJoin) {
     EXPECT_THAT(which_go(), ElementsAre(false, false));
 }
 
+TEST_F(PassingOn, ACloseGoesWhateverStays) {
+    give({gate}).submission.payload = {'c', 'l', 'o', 's', 'e'};
+    give({gate}).submission.payload = {'o', 'p', 'e', 'n'};
+    Submission& later = give({siren}).submission;
+    later.zone = "road";
+    later.retry_key.clear();
+    EXPECT_THAT(which_go(), ElementsAre(true, false, false));
+}
+
 TEST_F(PassingOn, AHandOffAndACommandThatCouldCountTwiceStay) {
     give({gate}).submission.retry_key = "own";
     Submission& take = give({siren}).submission;
