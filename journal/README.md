@@ -253,3 +253,19 @@ Older topics say *parcel* for message, *piece* for fragment, *mark* for watermar
 | [The layers of the core](layers.md) | Moves and renames with identical frames. The watches of voters and the gatherers were not merged. |
 | [One order for the core's folders](core-folders.md) | The circles were a few shared types, which moved down. Little else could go with no change of behaviour. |
 | [Tooling](tooling.md) | Debian's tools only. Precompiled headers and `-O1` nearly halve a build. |
+
+## Mending release 4.0.0
+
+- [What a unit should be doing](fold.md)
+- [Judging a late command in short turns](judging-in-turns.md)
+- [The tests that the bugs' pages name](replaced-tests/bug-pages.md)
+- [Checks that changed with the rules of dating](replaced-tests/dating.md)
+- [Checks that changed with the units' rules](replaced-tests/fold.md)
+- [Tests changed with the weights of histories](replaced-tests/histories-mended.md)
+- [The soak's rules, and patience in mesh time](replaced-tests/soak-and-patience.md)
+- [Telling a mesh that works from revoked voters that work](revoked-voters.md)
+- [Steady real-time tests](steady-tests.md)
+- [A step is as old as its run](steps-as-old-as-their-run.md)
+- [Any console asks for the outcomes that it shows](watched-outcomes.md)
+- [What the mended histories leave open](what-histories-leave-open.md)
+- [When a command was given](when-a-command-was-given.md)

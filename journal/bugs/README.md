@@ -853,3 +853,141 @@ account. A page tells of the code as it was then: [the known issues](../../docs/
 - [The fault search excused too much, and saw too little](search-excused-too-much.md)
 - [The fault search's operator looked before a stray had halted](search-looks-before-a-stray-halts.md)
 - [The fault search did not know that urgent commands yield](the-search-did-not-know-yielding.md)
+
+## Found in release 4.0.0, or in its fixes
+
+These are not yet sorted by cause.
+
+- [A gate in range of the true mesh opened for a revoked console](a-gate-opened-for-a-revoked-console.md)
+- [A relay of an idle mesh followed a truck's needless `go-on`](a-quiet-relay-followed-a-truck.md)
+- [A revoked unit's event was listed at every console](a-revoked-units-event-was-listed.md)
+- [A `go-on` that was called safe halted the side that worked](a-safe-go-on-halted-the-working-side.md)
+- [A needless `go-on` halted a mesh that had once gone on with few](a-small-go-on-halted-a-grown-mesh.md)
+- [A warning left out a truck that had never been on](added-truck-missed-warnings.md)
+- [An event was lost at a console that returned from an ended history](an-event-was-lost-in-an-ended-history.md)
+- [Revoked voters halted the true mesh through one honest unit](an-honest-unit-vouched-for-the-revoked.md)
+- [A bad sector in the logbook kept a console off for a minute](bad-sector-in-logbook-holds-console.md)
+- [A bad sector in the empty tail stopped a gate on a card that was over half full](bad-sector-in-tail-stops-gate.md)
+- [After a broker's restart, an older "open" undid a confirmed "close"](broker-restart-let-an-open-undo-a-close.md)
+- [After a burst of requests, an earlier "open" undid an urgent "close"](burst-outranked-a-later-close.md)
+- [A call-off took a silent test for a plan named "test"](call-off-chose-a-test.md)
+- [Calling one plan off dropped another plan's "open"](call-off-drops-other-plans-open.md)
+- [A call-off that worked ended with 1, for a siren that was retired long before](call-off-failed-for-a-retired-siren.md)
+- [A call-off took every place, and an urgent "close" was refused](call-off-filled-the-urgent-places.md)
+- [A call-off erased a later "close" from the table](call-off-is-wanted.md)
+- [A call-off left the sirens of an earlier run sounding](call-off-left-earlier-run.md)
+- [Calling one plan off silenced another plan's sirens](call-off-silences-other-plan.md)
+- [A call-off sounded a siren whose safe action is "sound"](call-off-sounds-safe-siren.md)
+- [A plan's card vanished when it was called off](called-off-card-vanished.md)
+- [One unit's new kind barred the call-off of its whole step](changed-kind-barred-a-call-off.md)
+- [A "close" that came in time failed after 256 other commands](close-expires-behind-others.md)
+- [A console that was upgraded first undid a newer urgent "close"](console-upgraded-first-undid-a-close.md)
+- [One console that carried a siren stopped every warning](console-with-a-siren-barred-warnings.md)
+- [Damaged records made a start copy a long log](damaged-records-copy-long-log.md)
+- [A drill's run was finished in the next incident](drills-run-outlived-its-incident.md)
+- [A spare that was switched on out of reach opened its gate by itself](early-spare-opens.md)
+- [An emptied gate dropped a "close" that it had missed](emptied-gate-drops-close.md)
+- [A command that was called `expired` was delivered across a `go-on`](expired-was-delivered-across-a-go-on.md)
+- [Five faults that came with the fold](faults-of-the-fold.md)
+- [When five linked consoles signed off, every timed command in the mesh failed](five-trucks-silenced-sirens.md)
+- [A run of release 4.0.0 lost to an older command when it was finished](former-run-could-not-be-finished.md)
+- [A freeze made a new "close" old](freeze-made-a-close-old.md)
+- [A freeze made an old "open" young](freeze-made-an-open-young.md)
+- [A warning that had been seen rang again after 256 runs](heads-pushed-out-a-seen-warning.md)
+- [In a hidden tab, a warning sounded up to a minute late](hidden-tab-sounded-late.md)
+- [A gateway with slow links never asked its uplink for missing entries](hub-never-asks-its-uplink.md)
+- [A node that hung within an answer held a timed "close" up](hung-node-holds-timed-close.md)
+- [With any IP link in the mesh, two consoles that returned together undid a confirmed "close"](idle-link-let-an-open-undo-a-close.md)
+- [The inbox gave an "open" that the node's missing entries undid](inbox-gives-outdated-open.md)
+- [A command with no key stays `in_doubt` for good after a restart (open)](keyless-doubt-outlasts-a-restart.md)
+- [One late "close" to a list hung every relay](late-close-hangs-every-relay.md)
+- [An urgent "open" was obeyed past its expiry, and the routine "close" after it was dropped](late-open-outlived-a-routine-close.md)
+- [A late retry of an expired "open" opened a closed gate, again](late-retry-of-an-expired-open-again.md)
+- [An "open" from before a restart outlived the urgent "close" after it](leftover-open-outlived-a-close.md)
+- [A linked console's restart silenced the sirens that it had ordered](linked-restart-silenced-sirens.md)
+- [A "close" to two zones was confirmed without a gate that had joined one](list-of-zones-missed-a-new-member.md)
+- [After a power cut, a "close" of 196 bytes lost to its own console's older "open"](long-close-lost-to-its-consoles-open.md)
+- [A long pipeline was reset after its first command had gone out](long-pipeline-is-reset.md)
+- [An open gate read `well` at a unit with several topics](long-position-hides-gate.md)
+- [Three more jobs had no bound on the radio's thread](long-turns-after-late-records.md)
+- [A plan whose answer was lost left no trace after a reload](lost-plan-left-no-trace.md)
+- [A lost stray brings back the entry that it replaced](lost-stray-brings-old-entry.md)
+- [With 64 consoles, an overload stopped the order for minutes](many-consoles-jam-the-order.md)
+- [A map showed a superseded "open" as applied](map-shows-superseded-open.md)
+- [A light's program made a dead gate read ready](nameless-reader-hides-dead-gate.md)
+- [A console that had just started ran half a plan](new-console-ran-half-a-plan.md)
+- [`new-incident` did not name a cut-off siren that then sounded](new-incident-hides-timed-unit.md)
+- [After a restart, a console's newer command lost to its own older one](newer-leftover-lost-to-an-older.md)
+- [A console that was behind said that no warning waited](no-warnings-at-a-console-behind.md)
+- [`log --to` misses an earlier release's list whose zones' names had no room](old-list-lacks-its-zones.md)
+- [An old `new-incident --after N` said that it had begun one](old-new-incident-line.md)
+- [An older urgent "open" undid a confirmed "close" after a power cut](old-open-undid-a-close-after-a-power-cut.md)
+- [A gate's "close" read `confirmed` from its valve's receipt](one-key-under-two-topics.md)
+- [A gate opened after its console had dropped the urgent "close"](open-followed-a-dropped-close.md)
+- [Another console showed a finished run as running, for good](other-console-never-saw-a-run-end.md)
+- [A command to division-40 overrode a conditional "close" in division-33](other-zone-overrides-condition.md)
+- [An overlay root brought `founder-entry` and `act`'s old file back](overlay-brings-old-files-back.md)
+- [`sign-off --pass-to` kept an urgent "close" back](pass-to-kept-a-close.md)
+- [`sign-off --pass-to` handed over an "open", and kept the later "close"](pass-to-sent-the-open-and-kept-the-close.md)
+- [A pause counts towards no age before the console has heard the mesh](pause-before-the-mesh-was-heard.md)
+- [Two histories both accepted commands where paused or halted units joined them](paused-units-hid-two-histories.md)
+- [A command stayed `pending` for good after a `go-on`](pending-for-good-after-a-go-on.md)
+- [After a phone's clock was set, Try again opened a gate that was closed since](phone-clock-step-opened-a-gate.md)
+- [A "close" lost to the "open" before it, if both waited through a freeze](plain-requests-in-a-freeze-were-in-doubt.md)
+- [A start of "1.000" closed a gate after one second](plan-start-in-thousands.md)
+- [A power cut during a rebuild dropped the whole log](power-cut-in-rebuild-drops-log.md)
+- [A gate that was pushed open raised nothing](pushed-gate-no-event.md)
+- [The Python client handed over an expired "open" as `live`](python-called-an-expired-open-live.md)
+- [Python took a gateway's 504 for the node's refusal](python-took-a-gateway-for-the-node.md)
+- [The read token kept plans out, and a gate from closing](read-token-takes-all-places.md)
+- [A reader got nothing further once an entry of a pack was lost everywhere](reader-stuck-at-lost-pack.md)
+- [After a restart, the advised repeat of a run ended with 4 for good](repeat-of-a-run-looped.md)
+- [The repeat of a run opened a gate after a newer "close"](repeated-run-undid-a-close.md)
+- [A repeated seizure took a sector from a truck that was flying](repeated-seizure-took-from-new-holder.md)
+- [A replacement was in its zone only in the register](replacement-missed-its-zone.md)
+- [A valve's report set the gate's position](report-sets-other-topics-position.md)
+- [A run read `called off` while a retired gate held its step](retired-unit-read-called-off.md)
+- [After a restart, the advised retry never went out](retry-after-a-restart-looped.md)
+- [A retry from another machine spoilt a "close" that would have worked](retry-from-another-truck-spoilt-a-close.md)
+- [A retry at another console told its own time](retry-told-its-own-time.md)
+- [When a third console's IP link returned, an old "open" undid a confirmed "close"](returning-link-let-an-open-undo-a-close.md)
+- [A truck that drove back into range silenced the sirens that had been ordered meanwhile](returning-truck-silenced-sirens.md)
+- [A unit that was swapped back in opened its gate by itself](returning-unit-opens.md)
+- [`revoke` said nothing of what a stolen console had left in force](revoke-said-nothing-of-a-timed-open.md)
+- [A sorted sheet ran half a plan](rows-above-the-header.md)
+- [Running a plan dropped a waiting "open" at the console's own gate](run-drops-own-gates-open.md)
+- [`run` ended with 3 and no id after the plan had gone out](run-lost-its-id.md)
+- [A board that booted with its old boot id opened a gate](same-boot-id-opened-a-gate.md)
+- [A second "close" made the first read `failed`](second-close-fails-first.md)
+- [A seizure took effect before the lost console knew that it was cut off](seizure-came-before-the-cut-showed.md)
+- [A warning's sender lost sight of who had not seen it](sender-lost-sight-of-its-warning.md)
+- [A sensor that opened `/dev/stdout` failed every move](sensor-opens-stdout.md)
+- [A cut-off console was told to switch off, though its vote was needed](sign-off-ignored-a-needed-vote.md)
+- [A siren fell silent, and nobody was told](silent-siren-tells-nobody.md)
+- [The Python client on a Mac dated an old "open" as new](sleeping-mac-opened-a-gate.md)
+- [A Bluetooth mouse froze a console every 30 s, and a failed gauge cleared `low_battery`](sleeping-mouse-freezes-console.md)
+- [A unit was slow to agree on its clock's name, so a gate did not open](slow-handshake.md)
+- [On a slow radio, one MQTT condition blocked the bridge for minutes](slow-radio-condition-blocked-the-bridge.md)
+- [Small faults of the page](small-faults-of-the-page.md)
+- [The stricter tables refused sound plans, and dropped columns with titles in two scripts](sound-sheets-were-refused.md)
+- [A stalled request with a token undid its own giver's later "close"](stalled-token-undid-its-givers-close.md)
+- [A start was counted back from a boot, across a leap of the clock](start-counted-back-across-a-leap.md)
+- [Start times that crossed a rename moved a gate at once](start-times-crossed-a-rename.md)
+- [A stopped console's logbook silenced the timeline's warning](stopped-logbook-passed-for-current.md)
+- [`successor` listed a superseded "open", and left the "close" out](successor-lists-superseded-open.md)
+- [A superseded "close" was carried out in the wrong order](superseded-close-out-of-order.md)
+- [A swapped gate stayed open after a call-off](swapped-gate-open-after-call-off.md)
+- [A swapped gate refused its "open", and its sender's table said `done`](swapped-gate-reads-done.md)
+- [Silent tests pushed a waiting plan out of reach](tests-pushed-out-a-plan.md)
+- [A timed command started after its console was revoked, or its unit retired](timed-command-outlives-roster.md)
+- [A waiting step hid a gate that was pushed open](timed-step-hides-astray.md)
+- [A retry under a token looked new over MQTT](token-over-mqtt-looked-new.md)
+- [Two "close" commands left a gate open](two-closes-left-a-gate-open.md)
+- [A command that no gate obeyed cancelled a delayed "close"](unobeyed-winner-cancels-close.md)
+- [An unplugged modem raised no alert for minutes on a slow radio](unplugged-modem-raises-no-alarm.md)
+- [After an upgrade, "close gate 7" was no longer a position](upgrade-forgets-wordy-close.md)
+- [An urgent "close" expired behind the console's own signatures](urgent-close-behind-late-signatures.md)
+- [A displaced spare shut an open gate](void-spare-shuts-gate.md)
+- [Six waiting jobs kept a Close from the console](waiting-jobs-held-a-close-up.md)
+- [An unseen warning hid that the console was cut off](warning-hid-a-cut.md)
+- [A "close" that was good for an hour read `expired` after seconds](young-close-read-expired.md)

@@ -14,8 +14,12 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
         require(!short_text_fault(read.action), "an action can be the unit's state");
         require(start_for(read, NodeId{4}, "a").value_or(0) >= 0, "nothing starts before its stamp");
         require(read.fault.empty() || read.start_s.empty(), "words with a fault give no time");
-        require(read.topic.empty() || read == read_instruction(entry.payload, read.topic),
-                "naming the topic that its words have changes nothing");
+        const Instruction strict = read_instruction(entry.payload, read.topic);
+        require(read == strict || (!strict.fault.empty() && is_usually_safe(read.action)),
+                "only a safe action is read in spite of a fault");
+        entry.span.emplace();
+        entry.topic = read.topic;
+        require(read == instruction_of(entry), "naming the topic that its words have changes nothing");
     }
     const std::string text{data, data + size};
     std::ignore = token_in(text, {});
