@@ -4,10 +4,29 @@ The open bugs are the [known issues](../docs/operators/known-issues.md). These a
 
 Three that promised a wrong answer were real, and are fixed: [a late start between two tries](log-judges-retries.md#what-is-left) (but for one case, which is a known issue), a leftover that passed for newer than its unit when its sender had waited through a step of mesh time, and a last command that was picked by zones which the node did not know. Each has a story that fails without its cure.
 
+## Left by the fixes after 4.0.0
+
+- A unit that was swapped out under 4.0.0, and returns upgraded, may restore its own last "open".
+- A follower of the inbox is not told when an incident begins, so a program of one's own may start a drill's timed command.
+- A siren without `--once` may never forget a sound, even at a new incident.
+- Seen once: `warn --retry-key` at a second console warns a third twice, since each leaves itself out of the targets.
+- `sign-off` counts a command as passed on though it is `forged` at an heir that has just been replaced.
+- `new-incident` writes the register before it names silent units, so a full stick may lose that warning.
+- A relay with no zone loses its kind, so a later `--rename` with no column of kinds may make it owe its zone's reports.
+- A plan's step to a list of zones does not show a member that its console had missed, as a plain command does.
+- Topics' codes of 16 bits are not checked against the whole name.
+- `since_stamp_s` may go by another console's clock, and so be early by its lag. Bridges between clocks are dropped in silence past 256.
+- At a late starter, an `unknown` entry once made a later command with a token `unknown` too.
+- A relay that refills may void its reader's judging of a late command again and again.
+- A lost seal with an unreadable sector of the tail delays a start by 40 s. Damage to the database's free list still rebuilds a long log.
+- A frozen follower of the inbox keeps its unit ready. A proxy's page that is not UTF-8 may escape Python as `UnicodeDecodeError`.
+- Seen once: a mesh was not whole two minutes after three emptyings within 15 s, on a very busy machine.
+- A cut-off console's logbook can lack an event of the last 2 s.
+- Nobody has tried the mended `act` from outside with MQTT, a `go-on`, a successor or a slow radio, nor the mended page and seizures at all.
+
 ## Left by the cures after 3.0.0
 
 - Seen once: a voter's disk that was 14 `go-on`s old never rejoined a mesh of three. `resumptions_max` is 8.
-- `sign-off` at a cut-off console ignores `vote_needed`.
 - A retry that is sent whole by a console which lacks its countermand is `overridden` at all its targets.
 - A console that started at the present can probably never take or release a subject.
 - The story of two logs whose gaps complete each other passes by radio even without its cure, so the radio may serve doubted entries. The fault search's copied field did not fail in 16 seeds without sittings.

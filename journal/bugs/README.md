@@ -991,3 +991,4 @@ These are not yet sorted by cause.
 - [Six waiting jobs kept a Close from the console](waiting-jobs-held-a-close-up.md)
 - [An unseen warning hid that the console was cut off](warning-hid-a-cut.md)
 - [A "close" that was good for an hour read `expired` after seconds](young-close-read-expired.md)
+- [A repeated `sign-off` lets a needed vote go (open)](repeated-sign-off-takes-a-vote.md)

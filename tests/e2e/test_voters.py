@@ -6,6 +6,7 @@ import time
 import uuid
 
 from live_mesh import PATIENCE_S, eventually
+from open_bug import open_bug, promise
 from test_console_page_faults import boot
 
 
@@ -171,6 +172,17 @@ def test_sign_off_says_to_leave_a_console_on_whose_vote_is_needed(make_mesh, cli
     assert "can be switched off" in cli("sign-off", "--data", mesh.consoles[2].data).stdout
     eventually(lambda: 3 not in mesh.consoles[1].status()["sources"])
     assert "leave this console on" in cli("sign-off", "--data", mesh.consoles[1].data, code=1).stdout
+
+
+@open_bug  # known issue: repeated-sign-off
+def test_a_repeated_sign_off_knows_of_a_voter_that_has_died_since_the_first(make_mesh, cli):
+    mesh = make_mesh(consoles=1, relays=2)
+    mesh.start()
+    leaver = mesh.consoles[0]
+    leaver.send("hello", wait="delivered")
+    cli("sign-off", "--data", leaver.data)
+    mesh.relays[0].kill()
+    promise(mesh.spawn("sign-off", "--data", leaver.data).wait() != 0)
 
 
 def test_a_cut_off_console_whose_vote_is_needed_is_not_told_to_switch_off(make_mesh, cli):
