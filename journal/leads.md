@@ -6,6 +6,7 @@ Three that promised a wrong answer were real, and are fixed: [a late start betwe
 
 ## Left by the fixes after 4.0.0
 
+- With [the handshake's cure](bugs/slow-handshake.md), two `go-on`s at one moment fork the log, and a side beyond paused units has no alarm. Other luck should show both without it.
 - A unit that was swapped out under 4.0.0, and returns upgraded, may restore its own last "open".
 - A follower of the inbox is not told when an incident begins, so a program of one's own may start a drill's timed command.
 - A siren without `--once` may never forget a sound, even at a new incident.

@@ -966,7 +966,7 @@ These are not yet sorted by cause.
 - [A siren fell silent, and nobody was told](silent-siren-tells-nobody.md)
 - [The Python client on a Mac dated an old "open" as new](sleeping-mac-opened-a-gate.md)
 - [A Bluetooth mouse froze a console every 30 s, and a failed gauge cleared `low_battery`](sleeping-mouse-freezes-console.md)
-- [A unit was slow to agree on its clock's name, so a gate did not open](slow-handshake.md)
+- [A unit was slow to agree on its clock's name, so a gate did not open (open)](slow-handshake.md)
 - [On a slow radio, one MQTT condition blocked the bridge for minutes](slow-radio-condition-blocked-the-bridge.md)
 - [Small faults of the page](small-faults-of-the-page.md)
 - [The stricter tables refused sound plans, and dropped columns with titles in two scripts](sound-sheets-were-refused.md)

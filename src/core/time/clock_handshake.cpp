@@ -20,9 +20,7 @@ constexpr int echoes_enough = 2;
 
 constexpr Duration delay_per_neighbour = 100ms;
 // Hellos that do not help, as to a neighbour that cannot hear, grow rare.
-constexpr Backoff hello_gap{.first = 500ms, .quick_tries = 6, .longest = 10s, .tries_per_doubling = 8};
-// The question or its echo may be lost, and a relay's next hello would then come half a minute later.
-constexpr unsigned questions_max = 30;
+constexpr Backoff hello_gap{.first = 500ms, .quick_tries = 6, .longest = 10s};
 
 using Echoes = boost::container::static_vector<ClockName, echoes_max>;
 
@@ -75,8 +73,6 @@ void ClockHandshake::drop_outdated(Instant now) {
 
 void ClockHandshake::write(Instant now, BitWriter& out) {
     drop_outdated(now);
-    // A hello before its time goes at a meeting, where it may well collide. So it counts for nothing.
-    const bool is_early = due_ && now < *due_;
     const std::optional<Rank> rank = clock_.rank();
     out.flag(rank.has_value());
     if (rank) {
@@ -90,22 +86,15 @@ void ClockHandshake::write(Instant now, BitWriter& out) {
         }
         out.number(echoes.size());
         std::ranges::for_each(echoes, [&](ClockName name) { write_name(out, name); });
-        std::erase_if(waiters_, [&](const Waiter& waiter) {
-            return !is_early && std::ranges::count(echoes, waiter.name) > 0;
-        });
+        std::erase_if(waiters_,
+                      [&](const Waiter& waiter) { return std::ranges::count(echoes, waiter.name); });
     } else {
         out.number(clock_.steps());
-    }
-    if (is_early) {
-        return;
     }
     is_asking_ = false;
     if (std::exchange(due_, std::nullopt)) {
         tries_ = now > said_ + waiter_memory ? 1 : tries_ + 1;
         said_ = now;
-        if (awaits_echo_ && tries_ < questions_max) {
-            ask(now, neighbours_);
-        }
     }
 }
 
@@ -163,7 +152,6 @@ void ClockHandshake::ask(Instant now, std::size_t neighbours) {
 }
 
 void ClockHandshake::plan_hello(Instant now, std::size_t neighbours) {
-    neighbours_ = neighbours;
     const Duration delay_max = delay_per_neighbour * static_cast<Duration::rep>(neighbours);
     const Instant from = tries_ > 0 ? std::max(now, said_ + hello_gap.least_after(tries_)) : now;
     if (!due_ || *due_ > from + delay_max) {

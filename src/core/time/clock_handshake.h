@@ -49,8 +49,7 @@ private:
     std::uint64_t steps_ = 0;      // of the clock, when they were heard
     std::optional<Instant> due_;
     Instant said_ = Instant::min();
-    unsigned tries_ = 0;          // since it last heard of a new name
-    std::size_t neighbours_ = 0;  // when it last planned a hello
+    unsigned tries_ = 0;  // since it last heard of a new name
     std::vector<ClockName> known_;
     bool is_asking_ = false;
     bool awaits_echo_ = false;
