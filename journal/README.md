@@ -257,6 +257,7 @@ Older topics say *parcel* for message, *piece* for fragment, *mark* for watermar
 ## Mending release 4.0.0
 
 - [What a unit should be doing](fold.md)
+- [A fifth reading of the changed checks](replaced-tests/fifth-reading.md)
 - [Judging a late command in short turns](judging-in-turns.md)
 - [The tests that the bugs' pages name](replaced-tests/bug-pages.md)
 - [Checks that changed with the rules of dating](replaced-tests/dating.md)

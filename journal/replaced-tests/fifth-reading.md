@@ -11,14 +11,22 @@ No test file was deleted, `tests/sim/limits.toml` is unchanged, and no seed chan
 | The guarantees: unknown orders | Two new rows: MQTT messages with one `clock`, and a command that waits through a restart and a change of clock. | Weaker promises, by design | An older MQTT command wins, and **nobody is told**. In the second row the loser is told. |
 | The guarantees: `go-on` | Two sides may work for minutes, and the old one halts in two more cases. | A weaker promise, by design | Minutes of two histories, if only paused units join them. |
 | The drill, `moves_follow_the_log` | If either move is superseded, any "stop" may come second. | Weaker than [its reason](fold.md) | An old "stop" cuts short a later "sound". Nothing checks that the sound had ended. |
-| The incident, `whoever_loses_is_told` | `done` or `failed` excuses a superseded "close". | Weaker | A false `failed`. `confirmed_means_moved` checks only `done`. |
-| The search, `check_answers` and `RosterCheck` | `done` excuses a superseded "close". | Weaker | Neither compares it with the gate's moves. `confirmed_means_moved` is not part of the search. |
-| `SimulatedHost::follow` | A stamped command that lapses counts as withdrawn only if it is a first try or has no key. | Weaker than [its reason](histories-mended.md) | Another keyed try is delivered after `unsent`. As `expired` it was held to that. |
 | The search's operator | It hands over confirmed orders again, also when nobody is revoked. | Weaker: a failing seed passes by this alone | A confirmed order is lost with a halted history until somebody repeats it. |
 | `AnEmptiedUnitBringsTheMeshNoEventOfTheDrill` | The event is raised during the drill. | An easier input, by design | A stray console's later event is listed, as another test now demands. |
 | The patient medium | Every Python test has it, unless marked `hasty_medium`. One is. | Less is covered | Bugs that show when the host holds a node up, and the medium gives it up. Stops and kills still count. |
 | `eventually()`, and the audit's and drill's patience | The seconds must pass in the mesh too. | Weaker on the wall only | A product that slows mesh time. A standstill still fails. |
 | `Handshake.ADeafNeighbour…` | 60 rounds, not 20. | A looser limit, and the fix's cost | Three times the echoes before the gap reaches 10 s. |
+
+The drill's rule stays as it is. Its record has no end of a move, so a stricter rule could not be shown to hold in every interleaving.
+
+## Found weaker, and looked at again
+
+| check | what was found | verdict now |
+| --- | --- | --- |
+| The search, `check_answers` | `done` excused a superseded "close", whatever the gate did. | As strict: the gate must have moved for that command. |
+| `RosterCheck` | The same, with no moves to compare. | As strict: the excuse is gone, and the check is that of `1cbcf2aa`. No story needed it. |
+| The incident, `whoever_loses_is_told` | Any `failed` excused a superseded "close". | As strict under the new rule. `interrupted` needs a kill of that gate's `act`. `too old` needs an expiry, and no move unless the gate was emptied. No other reason counts. |
+| `SimulatedHost::follow` | A lapsed, stamped keyed retry does not count as withdrawn. | As strict, with no change: the reading was wrong. In `1cbcf2aa`, `give_up` said `expired` only of a first try or a command with no key, so such a retry was `unsent` and not withdrawn then too. |
 
 ## As strict, or stricter
 

@@ -4,7 +4,7 @@
 | --- | --- | --- |
 | the drill, `moves_follow_the_log` | A pair of moves with a superseded command is ordered by spans, and not by indexes. A "stop" may follow a later "sound" that has ended. | It now also fails for any unsafe move of a superseded command, which it never checked. |
 | the incident, `gates_move_in_the_order_of_the_log` | A superseded "close" may move a gate. | It must not follow, or be followed by, a move in the wrong order of spans. A superseded "open" still may not. |
-| the incident, `whoever_loses_is_told`; the search, `check_answers` and `RosterCheck` | A gate that has reported a superseded "close" is not among the losers. | `confirmed_means_moved` shows that such a report is true. |
+| the incident, `whoever_loses_is_told`; the search, `check_answers` | A gate that has reported a superseded "close" is not among the losers. | Such a report is [held against the gate's moves](fifth-reading.md#found-weaker-and-looked-at-again). |
 | the search, `check_moves` | A superseded "close" may be obeyed. | Only if no later "open" has been. |
 | `ActModel` | At a siren, a "sound" of the former unit no longer ends an earlier "stop". | That is the new rule, and the test still demands the exact moves. |
 | `SwappedGate.AnswersACommandThatOnlyWaited…` | It now swaps the unit. | It kept `act`'s file, which is the case of an emptied unit, and that now answers both commands. |

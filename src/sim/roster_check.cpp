@@ -7,7 +7,6 @@
 
 #include "core/base/names.h"
 #include "core/base/require.h"
-#include "core/service/command/topics.h"
 
 namespace emberline {
 namespace {
@@ -16,14 +15,10 @@ bool meet(const std::set<NodeId>& some, const std::set<NodeId>& others) {
     return std::ranges::find_first_of(some, others) != some.end();
 }
 
-std::set<NodeId> awaited_by(const CommandUpdate& told, const Entry& entry) {
+std::set<NodeId> awaited_by(const CommandUpdate& told) {
     std::set<NodeId> awaited;
     for (const Receipt& receipt : told.receipts) {
-        // A unit has the last word on its safe action.
-        const bool has_acted = receipt.state == ReceiptState::done &&
-                               is_superseded_at(entry, receipt.target) &&
-                               may_be_safe(entry.topic, entry.payload);
-        if (receipt.state != ReceiptState::cancelled && !has_acted) {
+        if (receipt.state != ReceiptState::cancelled) {
             awaited.insert(receipt.target);
         }
     }
@@ -169,7 +164,7 @@ void RosterCheck::check_senders() const {
             continue;
         }
         const Meaning& meaning = log_.at(index);
-        const std::set<NodeId> awaited = awaited_by(told, meaning.entry);
+        const std::set<NodeId> awaited = awaited_by(told);
         const std::set<NodeId> standing = standing_at(meaning.targets, meaning.entry);
         require(awaited == standing || (told.may_be_superseded && std::ranges::includes(awaited, standing)) ||
                     told.verdict == Verdict::forged,

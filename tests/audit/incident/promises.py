@@ -183,13 +183,31 @@ def a_command_loses_only_to_one_that_may_be_later(past: Past) -> Findings:
                              f"{entry} is superseded at gate {gate} for no reason")
 
 
+def has_truly_failed(past: Past, answer: Fact, receipt: Fact) -> bool:
+    """No gate here ever jams. Its `act` can be killed, or a command can reach it too late to be begun."""
+    command, gate = past.commands[answer["name"]], receipt["target"]
+
+    def meanwhile(kind: str) -> list[Fact]:
+        return [fact for fact in past.all[kind] if command["real"] < fact["real"] < answer["answered_real"]]
+
+    if receipt["state"] != "failed":
+        return False
+    if receipt.get("reason") == "interrupted":
+        return any(ended["name"] == f"act-{gate}" for ended in meanwhile("ended"))
+    has_moved = any((move["node"], move["name"]) == (gate, answer["name"]) for move in meanwhile("move"))
+    is_new = any(emptied["node"] == gate for emptied in meanwhile("emptied"))
+    return receipt.get("reason") == "too old" and command["expiry_s"] not in (None, "never") and \
+        (is_new or not has_moved)
+
+
 def whoever_loses_is_told(past: Past) -> Findings:
     for answer in past.answers:
         entry = past.counted.get(answer["name"])
         if entry and answer["receipts"] and not past.may_be_given_up(answer["node"], answer["answered"]):
             lost = past.lost_at[entry["hash"]]
             if past.commands[answer["name"]]["action"] == "close":  # Its gate has the last word.
-                lost = lost - {one["target"] for one in answer["receipts"] if one["state"] in ("done", "failed")}
+                lost = lost - {one["target"] for one in answer["receipts"]
+                               if one["state"] == "done" or has_truly_failed(past, answer, one)}
             if answer["kind"] == "listed" and answer["state"] == "accepted":
                 yield unless(lost == set(answer["superseded_at"] or []), f"{answer} is superseded at {lost}")
             elif answer["status"] == 200 and answer.get("wait") in ("accepted", "confirmed"):
