@@ -992,3 +992,7 @@ These are not yet sorted by cause.
 - [An unseen warning hid that the console was cut off](warning-hid-a-cut.md)
 - [A "close" that was good for an hour read `expired` after seconds](young-close-read-expired.md)
 - [A repeated `sign-off` lets a needed vote go (open)](repeated-sign-off-takes-a-vote.md)
+- [A saved event was erased once its sensor was retired](retirement-erased-an-event.md)
+- [A minority's history grew, and halted the working mesh](grown-minority-halted-the-mesh.md)
+- [One truck halted the mesh by retiring its voters](retiring-truck-halted-the-mesh.md)
+- [`--abandon-mesh` did not keep its side after a restart](abandon-failed-after-restart.md)

@@ -1,6 +1,7 @@
 // Units are stolen and revoked, and stay on.
 #include "sim/simulated_register.h"
 #include "sim/stories.h"
+#include "support/open_bug.h"
 
 namespace emberline {
 namespace {
@@ -135,6 +136,59 @@ TEST_F(StolenSensor, ItsEventIsListedNowhereOnceTheConsoleThatTookItIsBack) {
     mesh.heal();
     EXPECT_FALSE(mesh.run_until([&] { return events_at(node(1)).size() != 1; }, 3min));
     EXPECT_THAT(events_at(node(2)), ElementsAre("before the theft"));
+}
+
+TEST_F(StolenSensor, AConsoleThatSawTheOrderWorkKeepsAnEarlierEventThroughARestart) {
+    mesh.boot(node(2));
+    raise("fire");
+    ASSERT_TRUE(mesh.run_until([&] { return events_at(node(2)).size() == 2; }, 2min));
+    mesh.run_for(10s);
+    const Mesh::Label label = mesh.submit(node(2), "close");
+    ASSERT_TRUE(mesh.run_until([&] { return mesh.submitted().at(label).accepted_at.has_value(); }, 1min));
+    mesh.run_for(10s);
+    mesh.crash(node(2));
+    mesh.crash(sensor);
+    revoke();
+    mesh.run_for(5min);
+    mesh.boot(node(2));
+    mesh.run_for(1min);
+    EXPECT_THAT(events_at(node(2)), ElementsAre("before the theft", "fire"));
+}
+
+TEST_F(StolenSensor, TheOnlyCopyOfAnEventOutlivesARestartIfItsUnitIsJustRetired) {
+    mesh.cut(FaultKind::partition, {node(2), sensor});
+    mesh.boot(node(2));
+    raise("fire");
+    ASSERT_TRUE(mesh.run_until([&] { return events_at(node(2)).size() == 2; }, 2min));
+    mesh.run_for(10s);
+    mesh.crash(sensor);
+    mesh.crash(node(2));
+    office.retire({sensor});
+    ASSERT_TRUE(office.hand_to(node(1)));
+    mesh.run_for(5min);
+    mesh.heal();
+    mesh.boot(node(2));
+    mesh.run_for(2min);
+    for (const NodeId console : nodes(1, 2)) {
+        EXPECT_THAT(events_at(console), ElementsAre("before the theft", "fire"));
+    }
+}
+
+// known issue: revoked-event
+TEST_F(StolenSensor, TheOnlyCopyOfAnEventFromBeforeItsRevocationOutlivesARestart) {
+    mesh.cut(FaultKind::partition, {node(2), sensor});
+    mesh.boot(node(2));
+    raise("fire");
+    ASSERT_TRUE(mesh.run_until([&] { return events_at(node(2)).size() == 2; }, 2min));
+    mesh.run_for(10s);
+    mesh.crash(sensor);
+    mesh.crash(node(2));
+    revoke();
+    mesh.run_for(5min);
+    mesh.heal();
+    mesh.boot(node(2));
+    mesh.run_for(2min);
+    expect_open_bug([&] { EXPECT_THAT(events_at(node(2)), ElementsAre("before the theft", "fire")); });
 }
 
 TEST_F(StolenSensor, AnEventFromBeforeItsRevocationStillComesFromACutOffConsole) {

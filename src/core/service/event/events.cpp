@@ -44,6 +44,17 @@ constexpr const char* pleaders_record = "event/pleaders";
 // The pace allows about 160 in a bulletin's life.
 constexpr std::size_t bulletins_max = 512;
 
+// Of the events heard in that span. It is saved at once, since their ages will lack the time switched off.
+void end_doubts(SavedEvents& heard, Instant after, Instant through) {
+    for (auto next = heard.items().rbegin(); next != heard.items().rend() && next->second.since > after;
+         ++next) {
+        if (SavedEvents::Item& item = next->second; item.may_be_revoked && item.since <= through) {
+            item.may_be_revoked = false;
+            heard.save(next->first, item);
+        }
+    }
+}
+
 }  // namespace
 
 Events::Events(Host host, const Records& records, Seed seed, Instant now)
@@ -276,7 +287,10 @@ void Events::follow_orders(Instant now) {
     }
     orders_ = count;
     orders_grew_.reset();
-    knows_orders_until_ = std::max(knows_orders_until_, evidence.value_or(Instant::min()));
+    if (evidence > knows_orders_until_) {
+        end_doubts(heard_, knows_orders_until_, evidence.value());
+        knows_orders_until_ = evidence.value();
+    }
 }
 
 // It goes by ages, since a console or unit that is behind has an index from before an incident that has
@@ -495,7 +509,6 @@ void Events::retire_bulletins(Instant now) {
             item.due = now;
         } else if (pleaders_.empty()) {
             item.is_spread = true;
-            item.may_be_revoked = item.may_be_revoked && item.since > knows_orders_until_;
             heard_.save(number, item);
         }
     }

@@ -16,10 +16,11 @@ Holder Trust::holder(NodeId id, LogIndex index) const {
     return orders_ != nullptr ? orders_->roster().holder(id, index) : Holder{};
 }
 
+// A retirement voids an id too, but does not say that its unit is in the wrong hands.
 std::optional<LogIndex> Trust::voided_at(NodeId id, AdminNumber after) const {
     for (AdminNumber place = after; place < order_count(); ++place) {
         if (const AdminChain::Link& link = orders_->links()[place];
-            std::ranges::count(link.order.voided, id) > 0) {
+            std::ranges::count(link.order.voided, id) > 0 && !link.order.retired.contains(id)) {
             return link.index;
         }
     }
