@@ -8,6 +8,8 @@ Three that promised a wrong answer were real, and are fixed: [a late start betwe
 
 - With [the handshake's cure](bugs/slow-handshake.md), two `go-on`s at one moment fork the log, and a side beyond paused units has no alarm. Other luck should show both without it.
 - `python3 -m tests.audit.incident --seed 2` breaks "expired is never delivered": eight commands have an `unsent` ticket and an `accepted` one at one console. Its checker may not know yet that a token's retry is a new try.
+- `emberline swarm --first 96 --seeds 1 --trait go_on` ends with a unit that stays halted. It passes in 4.0.0, and is not traced.
+- A truck that retires voters after a needless `go-on` held a linked console up for 19 s at the meeting, where 4.0.0 took 1 s.
 - A unit that was swapped out under 4.0.0, and returns upgraded, may restore its own last "open".
 - A follower of the inbox is not told when an incident begins, so a program of one's own may start a drill's timed command.
 - A siren without `--once` may never forget a sound, even at a new incident.
