@@ -270,3 +270,4 @@ Older topics say *parcel* for message, *piece* for fragment, *mark* for watermar
 - [Any console asks for the outcomes that it shows](watched-outcomes.md)
 - [What the mended histories leave open](what-histories-leave-open.md)
 - [When a command was given](when-a-command-was-given.md)
+- [Two checks that failed beside the sanitized tests](replaced-tests/two-scenes-under-load.md)

@@ -49,6 +49,7 @@ class Race(CrewSite):
         self.tally = collections.Counter()
         self.may_send, self.is_over = threading.Event(), threading.Event()
         self.may_send.set()
+        self.may_seize = True
         with (folder / "scenario.toml").open("a") as scenario:
             for at_s in range(20, 3500, 25):
                 scenario.write(f'[[fault]]\nkind = "partition"\nat_s = {at_s}\nfor_s = {self.chance.randint(4, 20)}\n'
@@ -73,6 +74,7 @@ class Race(CrewSite):
         sector = next((line for line in listed if line["sector"] == name), {})
         step = "accept" if sector.get("offered_to") == truck.id else chance.choice(
             ["offer", "offer", "offer", "release"] if sector.get("holder") == truck.id else ["take"] * 9 + ["seize"])
+        step = "take" if step == "seize" and not self.may_seize else step
         options = {"offer": {"to": chance.choice(self.consoles).id},
                    "seize": {"reason": "lost", "after": sector.get("index", 0)}}.get(step, {})
         if (answer := self.post(truck, "/v1/sectors", step=step, sector=name, **options)).status == 200:
@@ -186,7 +188,9 @@ def test_no_sector_has_two_holders_and_no_step_is_carried_out_twice_or_after_its
                 for fault in race.crash, race.rezone, race.crash, race.swap_a_unit:
                     race.await_more("/v1/runs")
                     fault()
+                race.may_seize = False  # eleven crews would seize each sector before its new holder could offer it
                 race.await_more("accept", "/v1/runs/call-off")
+                race.may_seize = True
                 incidents.append(race.begin_an_incident())
             race.await_more("take", "/v1/runs")
         finally:

@@ -591,7 +591,13 @@ class Judge:
                     )
                 dated = self.dated(command)
                 overdue, restarted = event["t"] - dated + 0.8 >= self.life(command), event["boot"] != tries[0]["boot"]
-                cause = {"expired": overdue, "unsent": overdue or restarted, "in_doubt": overdue or restarted}
+                # A console gives a command up once its log has lacked the condition's entry for 5 s.
+                lacked_entry = any(
+                    held["ticket"] == account["ticket"] and held["summary"].startswith("waiting until this console")
+                    and event["t"] - tries[0]["t0"] >= 5 for _, held in command["told"]
+                ) and not any(held["stamp"] for _, held in command["told"])
+                given_up = overdue or restarted or lacked_entry
+                cause = {"expired": overdue, "unsent": given_up, "in_doubt": given_up}
                 if state in cause:
                     self.expect(cause[state], "dropped_without_cause", event, words)
                 if event["kind"] == "list" and began < self.end - 30:
