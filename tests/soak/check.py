@@ -592,10 +592,11 @@ class Judge:
                 dated = self.dated(command)
                 overdue, restarted = event["t"] - dated + 0.8 >= self.life(command), event["boot"] != tries[0]["boot"]
                 # A console gives a command up once its log has lacked the condition's entry for 5 s.
-                lacked_entry = any(
-                    held["ticket"] == account["ticket"] and held["summary"].startswith("waiting until this console")
-                    and event["t"] - tries[0]["t0"] >= 5 for _, held in command["told"]
-                ) and not any(held["stamp"] for _, held in command["told"])
+                own = [(seen, held) for seen, held in command["told"] if held["ticket"] == account["ticket"]]
+                waits = [held["summary"].startswith("waiting until this console") for _, held in own
+                         if held["state"] in ("queued", "pending")]
+                first_seen = min(seen.get("t0", seen["t"]) for seen, _ in own)
+                lacked_entry = waits and all(waits) and event["t"] - first_seen >= 5
                 given_up = overdue or restarted or lacked_entry
                 cause = {"expired": overdue, "unsent": given_up, "in_doubt": given_up}
                 if state in cause:
